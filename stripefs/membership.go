@@ -38,6 +38,8 @@ type membership struct {
 	IsComplete bool `json:"is_complete"`
 }
 
+func (m *membership) hasJoined() bool { return m.IsComplete || m.Server != 0 && m.ClusterID != "" }
+
 // handshakeRequest asks for a memberStatus. Unless ClusterID is empty, the server first joins that cluster.
 type handshakeRequest struct {
 	ClusterID  string
@@ -48,6 +50,8 @@ type memberStatus struct {
 	Membership membership
 	// HoldsEarlierObjects is whether the server has not joined yet, but has files or directories.
 	HoldsEarlierObjects bool
+	// BootVerifier differs between any two starts of servers.
+	BootVerifier string
 }
 
 // readMembership returns nil for a disk that StartMember has never used, and an error for that of another server.
@@ -72,8 +76,16 @@ func appendAddressee(message []byte, clusterID string, server int) []byte {
 
 // StartMember is StartServer for a server that clients reach by its address. It refuses the disk of
 // another server, and clients refuse it under a wrong index, in another cluster or on a replaced disk.
-// newClusterID must be unique. It becomes the ID of the cluster if this is the first start of metadata0.
+// newClusterID must be unique. It is the boot verifier, and the cluster's ID at the first start of metadata0.
 func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (wire.Handler, error) {
+	m, err := startMember(server, local, host, model, newClusterID)
+	if err != nil {
+		return nil, err
+	}
+	return m.handleMessage, nil
+}
+
+func startMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (*member, error) {
 	stored, err := readMembership(local, server)
 	if err != nil {
 		return nil, err
@@ -86,22 +98,26 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 	if m.handler, err = StartServer(server, local, host, model); err != nil {
 		return nil, err
 	}
-	m.handler = newFencingHandler(m.handler)
+	m.writeLeases = &writeLeases{handler: m.handler, host: host, files: map[ID]map[writeKey]*writeLease{}}
+	m.replyCache = newReplyCache(newFencingHandler(m.writeLeases.handleMessage), host, newClusterID)
+	m.handler = m.replyCache.handleMessage
 	if stored != nil {
 		m.membership = *stored
-		return m.handleMessage, nil
+		return m, nil
 	}
 	if server == 0 {
 		initial.ClusterID = newClusterID
 	}
-	return m.handleMessage, m.storeMembership(initial)
+	return m, m.storeMembership(initial)
 }
 
 // member guards the handler of one server.
 type member struct {
 	membership
-	disk    disk.Disk
-	handler wire.Handler
+	disk        disk.Disk
+	handler     wire.Handler
+	replyCache  *replyCache
+	writeLeases *writeLeases
 }
 
 func (m *member) storeMembership(changed membership) error {
@@ -142,13 +158,14 @@ func (m *member) handleHandshake(in *handshakeRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	status.BootVerifier = m.replyCache.bootVerifier
 	return wire.Encode(status)
 }
 
 func readMemberStatus(local disk.Disk, server int) (memberStatus, error) {
 	stored, err := readMembership(local, server)
 	status := memberStatus{Membership: *cmp.Or(stored, &membership{Server: server})}
-	if hasJoined := status.Membership.IsComplete || server != 0 && status.Membership.ClusterID != ""; hasJoined || err != nil {
+	if status.Membership.hasJoined() || err != nil {
 		return status, err
 	}
 	isEmpty, err := holdsNoObject(local)
@@ -163,7 +180,10 @@ type memberNetwork struct {
 	// clusterID is empty before the handshake.
 	clusterID string
 	// fence is nil unless the client holds one.
-	fence *fence
+	fence         *fence
+	bootVerifiers [ServerCount]string
+	attemptState
+	write announcedWrite
 }
 
 // NewMemberNetwork returns a view of network whose requests the servers from StartMember accept.
@@ -187,10 +207,21 @@ func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 			return nil, err
 		}
 	}
-	if n.fence != nil {
-		return n.fence.exchangeRequests(n.exchangeWithMembers, requests)
+	if err := n.helpError; err != nil {
+		n.helpError = nil
+		return nil, err
 	}
-	return n.exchangeWithMembers(requests)
+	if n.write.End != 0 {
+		return n.exchangeForWrite(requests)
+	}
+	return n.exchangeFenced(requests)
+}
+
+func (n *memberNetwork) exchangeFenced(requests []wire.Request) ([][]byte, error) {
+	if n.fence != nil {
+		return n.fence.exchangeRequests(n.exchangeSteps, requests)
+	}
+	return n.exchangeSteps(requests)
 }
 
 func (n *memberNetwork) exchangeWithMembers(requests []wire.Request) ([][]byte, error) {
@@ -201,6 +232,7 @@ func (n *memberNetwork) exchangeWithMembers(requests []wire.Request) ([][]byte, 
 	if index := slices.IndexFunc(responses, isRefusal); err == nil && index >= 0 {
 		return nil, fmt.Errorf("%s no longer belongs to the cluster %s", GetServerName(requests[index].Server), n.clusterID)
 	}
+	n.unwrapBlocked(responses)
 	return responses, err
 }
 
@@ -225,6 +257,9 @@ func (n *memberNetwork) runHandshake() error {
 		if _, err := n.requestStatuses(1, handshakeRequest{ClusterID: cluster.ClusterID, IsComplete: true}); err != nil {
 			return err
 		}
+	}
+	for server, status := range statuses {
+		n.bootVerifiers[server] = status.BootVerifier
 	}
 	n.clusterID = cluster.ClusterID
 	return nil

@@ -60,7 +60,7 @@ func (n handlerNetwork) Exchange(requests []wire.Request) (responses [][]byte, e
 
 func startMembers(t *testing.T, disks []disk.Disk) (network handlerNetwork) {
 	for server, local := range disks {
-		handler, err := stripefs.StartMember(server, local, nil, "posix", rand.Text())
+		handler, err := stripefs.StartMember(server, local, new(wire.LocalCluster), "posix", rand.Text())
 		requireNoError(t, err)
 		network.handlers = append(network.handlers, handler)
 	}

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/wire"
@@ -52,6 +53,11 @@ func (c *processCluster) killServer(server int) {
 	_ = c.commands[server].Wait()
 }
 
+// stopServer returns an error unless SIGTERM stops the server cleanly.
+func (c *processCluster) stopServer(server int) error {
+	return errors.Join(c.commands[server].Process.Signal(syscall.SIGTERM), c.commands[server].Wait())
+}
+
 func (c *processCluster) killServers() {
 	for server := range stripefs.ServerCount {
 		c.killServer(server)
@@ -89,7 +95,7 @@ func (n *interceptedNetwork) interceptExchange(index int, action func() error) {
 
 // connectClient returns a client that has finished its handshake.
 func (c *processCluster) connectClient() (*stripefs.Client, *interceptedNetwork) {
-	connections := testutil.RequireValue(wire.Dial(c.t.Context(), c.addresses[:]))(c.t)
+	connections := testutil.RequireValue(clusterKey.Dial(c.t.Context(), c.addresses[:]))(c.t)
 	c.t.Cleanup(func() { requireNoError(c.t, connections.Close()) })
 	network := &interceptedNetwork{Network: connections}
 	client := stripefs.NewClient(network)

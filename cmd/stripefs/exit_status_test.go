@@ -56,7 +56,7 @@ func TestCancellationEndsTheWaitForALock(t *testing.T) {
 		defer cancel()
 		result := make(chan error, 1)
 		go func() {
-			result <- record.RunUntraced(ctx, cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
+			result <- record.RunUntraced(ctx, clusterKey, cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
 				cancel()
 				_, err := stripefs.NewClient(rank).ListPath("/")
 				return err

@@ -21,6 +21,8 @@ import (
 const (
 	rowSize        = 10 * 64 << 10
 	largeWriteSize = 65 << 20
+	// sizeExchangeIndex is that of the exchange in which a write sets the size, after its announcement and its data.
+	sizeExchangeIndex = 2
 )
 
 var (
@@ -70,7 +72,7 @@ func TestExtendingTruncatesDoNotRepeatRead(t *testing.T) {
 func interruptWrite(cluster *processCluster, name string) stripefs.Entry {
 	client, network := cluster.connectClient()
 	file := createFile(cluster.t, client, name, nil)
-	network.interceptExchange(1, func() error { return errClientKilled })
+	network.interceptExchange(sizeExchangeIndex, func() error { return errClientKilled })
 	if err := client.Write(file, oldData, 0); !errors.Is(err, errClientKilled) {
 		cluster.t.Fatalf("the write returned %v, expected %v", err, errClientKilled)
 	}
@@ -96,7 +98,7 @@ func TestHoleHidesDataOfInterruptedWrite(t *testing.T) {
 	client, _ := cluster.connectClient()
 	file := interruptWrite(cluster, "/file")
 	requireNoError(t, client.Write(file, []byte{0}, rowSize-1))
-	testutil.ExpectKnownBug(t, "a hole shows a killed client's write", compareContent(t, client, file, make([]byte, rowSize)))
+	requireNoError(t, compareContent(t, client, file, make([]byte, rowSize)))
 }
 
 func TestResponsesMatchRequestsAfterServerKill(t *testing.T) {
@@ -123,7 +125,7 @@ func TestLargeWriteAndTruncateTakeEffectInOneOrder(t *testing.T) {
 	truncater, _ := cluster.connectClient()
 	writer, network := cluster.connectClient()
 	file, data := createFile(t, writer, "/file", nil), bytes.Repeat([]byte("a"), largeWriteSize)
-	for _, exchangeIndex := range []int{1, 2} {
+	for _, exchangeIndex := range []int{1, sizeExchangeIndex, sizeExchangeIndex + 1} {
 		network.interceptExchange(exchangeIndex, func() error { return truncater.Truncate(file, 0) })
 		requireNoError(t, writer.Write(file, data, 0))
 		network.intercept = nil
@@ -138,7 +140,7 @@ func TestLargeOverlappingWritesAreAtomic(t *testing.T) {
 	writer, network := cluster.connectClient()
 	file := testutil.RequireValue(writer.Create("/file", stripefs.Layout{StripeCount: 1, StripeSize: 1 << 20}))(t).Entry
 	data, secondData := bytes.Repeat([]byte("a"), largeWriteSize), bytes.Repeat([]byte("b"), largeWriteSize)
-	network.interceptExchange(1, func() error { return secondWriter.Write(file, secondData, 0) })
+	network.interceptExchange(sizeExchangeIndex, func() error { return secondWriter.Write(file, secondData, 0) })
 	requireNoError(t, writer.Write(file, data, 0))
 	requireNoError(t, compareContent(t, writer, file, data, secondData))
 
@@ -154,11 +156,11 @@ func TestWriteDetectsTruncateAfterMetadataRestart(t *testing.T) {
 	truncater, _ := cluster.connectClient()
 	file := createFile(t, truncater, "/file", oldData)
 	requireNoError(t, truncater.Truncate(file, 5))
-	cluster.killServer(0)
+	requireNoError(t, cluster.stopServer(0))
 	requireNoError(t, cluster.startServer(0))
 	truncater, _ = cluster.connectClient()
 	writer, network := cluster.connectClient()
-	network.interceptExchange(1, func() error { return truncater.Truncate(file, 0) })
+	network.interceptExchange(sizeExchangeIndex, func() error { return truncater.Truncate(file, 0) })
 	requireNoError(t, writer.Write(file, oldData, 0))
 	requireNoError(t, compareContent(t, writer, file, nil, oldData))
 }
@@ -179,7 +181,7 @@ func TestInterruptedMoveNeverShowsTwoNames(t *testing.T) {
 	if _, err := client.Rename("/old", "/archive/new"); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("the rename returned %v, expected ECONNRESET", err)
 	}
-	network.interceptExchange(3, func() error { return errClientKilled })
+	network.interceptExchange(1, func() error { return errClientKilled })
 	if _, err := client.Open("/old"); !errors.Is(err, errClientKilled) {
 		t.Errorf("opening the old name returned %v, expected it to wait", err)
 	}
@@ -216,6 +218,9 @@ func TestDelayedWriteOfInterruptedSaveChangesNoCheckpoint(t *testing.T) {
 	for _, name := range []string{"/step-1.checkpoint/rank-0", "/manifest.checkpoint.tmp"} {
 		file := createFile(t, client, name, nil)
 		network.intercept = func(requests []wire.Request) error {
+			if requests[0].Server < stripefs.MetadataServerCount {
+				return nil
+			}
 			delayedRequests, network.intercept = append(delayedRequests, requests...), nil
 			return errClientKilled
 		}
@@ -263,7 +268,7 @@ func TestSaveAcceptsConcurrentlyCreatedParent(t *testing.T) {
 		return checkpoint.Save(stripefs.NewSession(racedRank{rank}), nil, options)
 	}
 	job := record.Job{RankCount: 1, Setup: func(record.Rank) error { return nil }, Run: saveStep}
-	requireNoError(t, record.RunUntraced(t.Context(), startCluster(t, t.TempDir()).addresses[:], job))
+	requireNoError(t, record.RunUntraced(t.Context(), clusterKey, startCluster(t, t.TempDir()).addresses[:], job))
 }
 
 func TestLargeReadIsDividedToBoundItsMemory(t *testing.T) {
@@ -289,5 +294,5 @@ func TestClientThatStopsInsideRmdirBlocksNoOther(t *testing.T) {
 		return nil
 	})
 	testutil.RequireValue(stopped.Rmdir("/step"))(t)
-	testutil.ExpectKnownBug(t, "a stopped client keeps its lock", violation)
+	requireNoError(t, violation)
 }

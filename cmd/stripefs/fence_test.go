@@ -47,7 +47,7 @@ func TestPausedSaveChangesNoStepOfItsSuccessor(t *testing.T) {
 func runPausedSave(cluster *processCluster, layout checkpoint.Layout, pausedIndex, exchangeIndex int) bool {
 	t, directory := cluster.t, fmt.Sprint("/", exchangeIndex)
 	saveStep := func(jobName string, step int64, wrapRank func(record.Rank) record.Rank) error {
-		return record.RunUntraced(t.Context(), cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
+		return record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
 			options := checkpoint.Options{Directory: directory, Step: step, Layout: layout, Keep: 3}
 			return checkpoint.Save(stripefs.NewSession(wrapRank(rank)), []byte(jobName), options)
 		}})
@@ -69,7 +69,7 @@ func runPausedSave(cluster *processCluster, layout checkpoint.Layout, pausedInde
 			}
 		}}
 	})
-	network := testutil.RequireValue(wire.Dial(t.Context(), cluster.addresses[:]))(t)
+	network := testutil.RequireValue(clusterKey.Dial(t.Context(), cluster.addresses[:]))(t)
 	defer network.Close()
 	client, actual := stripefs.NewClient(network), map[int64]string{}
 	for _, step := range testutil.RequireValue(checkpoint.ListSteps(client, directory))(t) {
@@ -88,7 +88,7 @@ func TestRestoreDuringSaveReturnsOneStep(t *testing.T) {
 	options := checkpoint.Options{Directory: "/", Layout: checkpoint.FilePerRank, Keep: 1}
 	saveStep := func() error {
 		options.Step++
-		return record.RunUntraced(t.Context(), cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
+		return record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 1, Run: func(rank record.Rank) error {
 			return checkpoint.Save(stripefs.NewSession(rank), fmt.Append(nil, options.Step), options)
 		}})
 	}

@@ -15,6 +15,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/stripefstest"
@@ -29,10 +30,19 @@ const (
 // The programs that TestMain builds.
 var stripefsPath, examplePath string
 
+// clusterKey is that of all child processes.
+var clusterKey *wire.Key
+
 func TestMain(m *testing.M) {
 	directory := testutil.BuildPrograms(".", "../../examples/goprogram")
 	defer os.RemoveAll(directory)
 	stripefsPath, examplePath = filepath.Join(directory, "stripefs"), filepath.Join(directory, "goprogram")
+	keyPath := filepath.Join(directory, "key")
+	var err error
+	clusterKey, err = loadKey(keyPath, true)
+	if err := errors.Join(err, os.Setenv(keyFileVariable, keyPath)); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 

@@ -16,7 +16,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a workload, untraced, against running servers",
 	}
 	command.Flags().StringSliceVar(&addresses, "servers", nil, "addresses of metadata0, metadata1 and storage0 to storage9, in that order")
-	rankCount := addRanksFlag(command)
+	rankCount, keyPath := addRanksFlag(command), addKeyFileFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(addresses) != stripefs.ServerCount {
 			return fmt.Errorf("--servers has %d addresses, expected %d", len(addresses), stripefs.ServerCount)
@@ -27,7 +27,11 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return record.RunUntraced(ctx, addresses, job)
+		key, err := loadKey(*keyPath, false)
+		if err != nil {
+			return err
+		}
+		return record.RunUntraced(ctx, key, addresses, job)
 	}
 	return command
 }

@@ -17,15 +17,20 @@ import (
 func newServeCommand() *cobra.Command {
 	var address, model string
 	var peerAddresses []string
+	var keyPath *string
 	command := &cobra.Command{
 		Use:   "serve NAME DIRECTORY",
 		Short: "Run one server, untraced, and print its address",
 		Long: `Run the server NAME (metadata0, metadata1, storage0 ... storage9) on DIRECTORY, which is formatted
-if it is empty or missing. Run "stripefs recover" before restarting servers. The protocol has no
-authentication, so listen only where every peer is trusted.`,
+if it is empty or missing. A server that SIGINT or SIGTERM has not stopped starts again only after
+"stripefs recover". It accepts only clients with its key file, which it creates if that is missing.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			server, err := stripefs.FindServer(arguments[0])
+			if err != nil {
+				return err
+			}
+			key, err := loadKey(*keyPath, true)
 			if err != nil {
 				return err
 			}
@@ -40,8 +45,10 @@ authentication, so listen only where every peer is trusted.`,
 			defer local.Close()
 			ctx, stop := newInterruptContext(command)
 			defer stop()
-			host := wire.NewTCPHost(ctx, func(ctx context.Context) (wire.Network, error) { return dialPeers(ctx, peerAddresses) })
-			handler, err := stripefs.StartMember(server, local, host, model, rand.Text())
+			host := wire.NewTCPHost(ctx, func(ctx context.Context) (wire.Network, error) {
+				return dialPeers(ctx, key, peerAddresses)
+			})
+			handler, markCleanStop, err := stripefs.StartProcess(server, local, host, model, rand.Text())
 			if err != nil {
 				return fmt.Errorf("%s: %w", directory, err)
 			}
@@ -50,20 +57,24 @@ authentication, so listen only where every peer is trusted.`,
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), listener.Addr())
-			return host.Serve(listener, handler)
+			if err := host.Serve(key.NewListener(listener), handler); err != nil {
+				return err
+			}
+			return markCleanStop()
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:0", "TCP address; port 0 picks a free one")
 	command.Flags().StringVar(&model, "model", stripefs.DefaultModel, "persistence model of the local file system")
 	command.Flags().StringSliceVar(&peerAddresses, "servers", nil, "addresses of all servers in order, if they call each other")
+	keyPath = addKeyFileFlag(command)
 	return command
 }
 
-func dialPeers(ctx context.Context, addresses []string) (wire.Network, error) {
+func dialPeers(ctx context.Context, key *wire.Key, addresses []string) (wire.Network, error) {
 	if len(addresses) != stripefs.ServerCount {
 		return nil, fmt.Errorf("the server calls another one, but --servers has %d addresses, expected %d", len(addresses), stripefs.ServerCount)
 	}
-	network, err := wire.Dial(ctx, addresses)
+	network, err := key.Dial(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}

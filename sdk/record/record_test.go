@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -122,13 +123,21 @@ func TestRunUntraced(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	keyPath := filepath.Join(t.TempDir(), "key")
+	if err := wire.EnsureKeyFile(keyPath); err != nil {
+		t.Fatal(err)
+	}
+	key, err := wire.ReadKey(keyPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = wire.Serve(t.Context(), key.NewListener(listener), nil) }() // It gets no request.
 	addresses := []string{listener.Addr().String()}
 	gatherTwice := func(rank Rank) error { return errors.Join(gatherIndexes(rank), gatherIndexes(rank)) }
-	if err := RunUntraced(t.Context(), addresses, Job{RankCount: 3, Run: gatherTwice}); err != nil {
+	if err := RunUntraced(t.Context(), key, addresses, Job{RankCount: 3, Run: gatherTwice}); err != nil {
 		t.Error(err)
 	}
-	err = RunUntraced(t.Context(), addresses, Job{RankCount: 3, Run: func(rank Rank) error {
+	err = RunUntraced(t.Context(), key, addresses, Job{RankCount: 3, Run: func(rank Rank) error {
 		if rank.GetIndex() == 1 {
 			return nil
 		}

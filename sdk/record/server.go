@@ -28,6 +28,8 @@ const (
 type stepInput struct {
 	Kind        stepKind
 	Task, Timer int
+	// Now is the virtual time of the step.
+	Now time.Duration
 	// Messages holds the request, or the responses to an Exchange.
 	Messages [][]byte
 	// pieces continue the request. Endpoint.runStep joins them.
@@ -82,7 +84,9 @@ type tracedServer struct {
 	suspended  []*serverTask
 	timers     map[int]func() error
 	timerCount int
-	actions    []serverAction
+	// now is the largest stepInput.Now so far.
+	now     time.Duration
+	actions []serverAction
 }
 
 func startTracedServer(local disk.Disk, start hostedStartFunction, tracking *timerTracking) (s *tracedServer, err error) {
@@ -147,6 +151,7 @@ func (s *tracedServer) handleBorrowedStep(message []byte) ([]byte, error) {
 const usualActionCount = 2
 
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
+	s.now = max(s.now, input.Now)
 	switch {
 	case input.Kind == requestStep:
 		s.actions = slices.Grow(s.actions, usualActionCount) // Inside runOrdered, the heap profile would record each growth.

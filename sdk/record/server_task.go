@@ -109,6 +109,8 @@ func (s *tracedServer) Exchange(requests []wire.Request) ([][]byte, error) {
 	return task.responses, err
 }
 
+func (s *tracedServer) Now() time.Time { return wire.GetVirtualTime(s.now) }
+
 func (s *tracedServer) StartTimer(delay time.Duration, task func() error) {
 	if s.monitor.checkCall(1) != nil {
 		return

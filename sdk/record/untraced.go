@@ -15,29 +15,29 @@ import (
 
 // RunUntraced runs job in real time against the untraced servers at addresses. The ranks run in
 // parallel, each with its own connections, and job.Seed is ignored.
-func RunUntraced(ctx context.Context, addresses []string, job Job) error {
+func RunUntraced(ctx context.Context, key *wire.Key, addresses []string, job Job) error {
 	if err := job.validateFields(); err != nil {
 		return err
 	}
 	if job.Setup != nil {
-		if err := runUntracedRanks(ctx, addresses, 1, job.Setup); err != nil {
+		if err := runUntracedRanks(ctx, key, addresses, 1, job.Setup); err != nil {
 			return err
 		}
 	}
-	return runUntracedRanks(ctx, addresses, job.RankCount, job.Run)
+	return runUntracedRanks(ctx, key, addresses, job.RankCount, job.Run)
 }
 
-func runUntracedRanks(ctx context.Context, addresses []string, rankCount int, function func(Rank) error) error {
+func runUntracedRanks(ctx context.Context, key *wire.Key, addresses []string, rankCount int, run func(Rank) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	peers := &peerGroup{rankCount: rankCount, cancelled: ctx.Done()}
 	for index := range rankCount {
 		group.Go(func() error {
-			network, err := wire.Dial(ctx, addresses)
+			network, err := key.Dial(ctx, addresses)
 			if err != nil {
 				return err
 			}
 			defer network.Close()
-			if err := function(&untracedRank{Network: network, index: index, peers: peers}); err != nil {
+			if err := run(&untracedRank{Network: network, index: index, peers: peers}); err != nil {
 				return fmt.Errorf("%w (rank %d)", err, index)
 			}
 			return peers.leaveGroup(index)

@@ -66,6 +66,14 @@ func (c *LocalCluster) Sleep(time.Duration) {
 	}
 }
 
+// GetVirtualTime returns the result of Host.Now when elapsed has passed on a virtual clock.
+func GetVirtualTime(elapsed time.Duration) time.Time {
+	return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC).Add(elapsed)
+}
+
+// Now implements Host.
+func (c *LocalCluster) Now() time.Time { return GetVirtualTime(c.now) }
+
 // StartTimer implements Host.
 func (c *LocalCluster) StartTimer(delay time.Duration, task func() error) {
 	deadline, index := c.now+max(delay, 0), len(c.timers)

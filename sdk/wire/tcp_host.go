@@ -108,6 +108,9 @@ func (h *TCPHost) Exchange(requests []Request) (responses [][]byte, err error) {
 	return responses, err
 }
 
+// Now implements Host.
+func (h *TCPHost) Now() time.Time { return time.Now() }
+
 // StartTimer implements Host.
 func (h *TCPHost) StartTimer(delay time.Duration, task func() error) {
 	time.AfterFunc(delay, func() { _ = h.runTask(task) }) // Serve returns the error.

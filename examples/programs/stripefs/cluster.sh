@@ -8,6 +8,7 @@ run_on_cluster() (
 	trap 'kill $pids; wait; rm -r "$work"' EXIT
 	cp "$2" "$work/workload.star"
 	printf 'load("workload.star", "check", prepare="setup", execute="run")\ndef run(io, rank):\n    %s\n' "$3" >"$work/main.star"
+	export STRIPEFS_KEY_FILE="$work/key"
 	mkfifo "$work/address"
 	for name in $servers; do
 		stripefs serve "$name" "$1/$name" >"$work/address" &
