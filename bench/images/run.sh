@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Prints how many whole images the explicit engine judges per core-second: on the two 30-call workloads
-# beside this script, and on the `sqlite OFF` example with /bin/true as its checker (needs strace and sqlite3).
+# beside this script, and on the `sqlite OFF` example with /bin/true as its checker (needs sqlite3).
 # The time is user plus system time of `crashcut check` and all its children. Recording is not timed.
 # Usage: run.sh BIN_DIRECTORY
 set -euo pipefail

@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 )
@@ -42,9 +41,6 @@ func TestHiddenFileIsNoVerdict(t *testing.T) {
 }
 
 func TestAbsoluteLinksResolveInsideTheImage(t *testing.T) {
-	if _, err := exec.LookPath("strace"); err != nil {
-		t.Skip(err)
-	}
 	w := newWorkspace(t)
 	for _, name := range []string{"links", "data"} {
 		w.requireSuccess(os.Mkdir(w.getPath(name), 0o755))

@@ -63,7 +63,6 @@ func TestGoProgramKeepsItsLogFile(t *testing.T) {
 }
 
 func TestSnapshotsListSymbolicLinks(t *testing.T) {
-	testutil.RequirePrograms(t, "strace")
 	w := newWorkspace(t)
 	w.runShell("mkdir data")
 	w.writeFile("check.star", "def check(io):\n    if io.reached('saved') and len(io.list_dir('/disk')) < len(io.list_dir('/.final/disk')):\n"+
@@ -74,7 +73,7 @@ func TestSnapshotsListSymbolicLinks(t *testing.T) {
 }
 
 func TestSanitizedCheckerPassesTraceWithoutEvents(t *testing.T) {
-	testutil.RequirePrograms(t, "strace", "cc")
+	testutil.RequirePrograms(t, "cc")
 	w := newWorkspace(t)
 	w.runShell("mkdir data; echo 'int main(void) { return 0; }' | cc -fsanitize=address -o check -x c -")
 	w.runCommand(0, "trace", "--stripefs", "disk=data", "--checker", "check", "--output", "empty.trace", "--", "true")

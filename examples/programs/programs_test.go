@@ -76,7 +76,7 @@ func TestTracedPrograms(t *testing.T) {
 	} {
 		t.Run(test.example+"-"+test.variant, func(t *testing.T) {
 			t.Parallel()
-			testutil.RequirePrograms(t, "strace", test.program)
+			testutil.RequirePrograms(t, test.program)
 			tracePath := filepath.Join(t.TempDir(), "example.trace")
 			runCommand(t, 0, "./record.sh", append([]string{test.example, test.variant, tracePath}, test.traceFlags...)...)
 			checkInput(t, test.expected, append(test.checkFlags, tracePath)...)
@@ -84,15 +84,14 @@ func TestTracedPrograms(t *testing.T) {
 	}
 }
 
-func TestStripefsUnderStraceAgreesWithTheSDK(t *testing.T) {
+func TestStripefsUnderTheTracerAgreesWithTheSDK(t *testing.T) {
 	t.Parallel()
-	testutil.RequirePrograms(t, "strace")
 	const workload = "stripefs/replace.star"
-	tracePath, expected := filepath.Join(t.TempDir(), "strace.trace"), []string{"order write rename"}
+	tracePath, expected := filepath.Join(t.TempDir(), "traced.trace"), []string{"order write rename"}
 	runCommand(t, 0, "stripefs/record.sh", workload, tracePath)
 	traced, recorded := checkInput(t, expected, tracePath), checkInput(t, expected, workload)
 	if len(traced.Findings) != len(recorded.Findings) || traced.States.Failed.String() != recorded.States.Failed.String() {
-		t.Fatalf("strace gives %+v, and the SDK %+v", traced.Summary, recorded.Summary)
+		t.Fatalf("the tracer gives %+v, and the SDK %+v", traced.Summary, recorded.Summary)
 	}
 	// The number of a server depends on the file's ID, which a restart of the servers changes.
 	describeDiskCalls := func(result report.Report) string {
@@ -100,7 +99,7 @@ func TestStripefsUnderStraceAgreesWithTheSDK(t *testing.T) {
 		return fmt.Sprint(strings.TrimRight(o.First.Server, "0123456789"), o.First.DiskCall, o.Second.Server, o.Second.DiskCall, o.Second.DiskPath)
 	}
 	if actual, expected := describeDiskCalls(traced), describeDiskCalls(recorded); actual != expected {
-		t.Fatalf("strace names %s, and the SDK %s", actual, expected)
+		t.Fatalf("the tracer names %s, and the SDK %s", actual, expected)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -24,7 +22,6 @@ if [ -r data ]; then cmp data source; else ! grep -q saved "$2"; fi
 // traceScript returns the trace of a shell script that runs beside the file source.
 func traceScript(t *testing.T, diskFlag, checkerName, checker, script string) string {
 	t.Helper()
-	testutil.RequirePrograms(t, "strace")
 	directory, checkerPath, tracePath := t.TempDir(), filepath.Join(t.TempDir(), checkerName), filepath.Join(t.TempDir(), "script.trace")
 	if err := os.WriteFile(checkerPath, []byte(checker), 0o700); err != nil {
 		t.Fatal(err)

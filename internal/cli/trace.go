@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/input/strace"
+	"lakemoor.example/crashcut/internal/input/tracer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -68,25 +68,27 @@ func (f *checkerFlags) readChecker(ctx context.Context) ([]byte, trace.Workload,
 }
 
 // writeTrace stores the trace that produce returns, with the checker. It validates the flags first.
-func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() (*trace.Trace, error)) error {
+func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*trace.Trace, error)) error {
 	program, source, err := f.readChecker(command.Context())
 	if err != nil {
 		return err
 	}
-	t, err := produce()
+	executions, err := produce()
 	if err != nil {
 		return err
 	}
-	t.Checker, t.Workload, t.Target = program, source, ""
-	if err := trace.WriteFile(f.outputPath, t); err != nil {
+	for _, t := range executions {
+		t.Checker, t.Workload, t.Target = program, source, ""
+	}
+	if err := trace.WriteFile(f.outputPath, executions...); err != nil {
 		return err
 	}
-	f.printSummary(command, t)
+	f.printSummary(command, executions[0])
 	return nil
 }
 
 // writeTargetTrace traces a program, and has the target at targetPath repeat its calls and store the trace.
-func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options strace.Options, targetPath string) (err error) {
+func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options tracer.Options, targetPath string) (err error) {
 	ctx, request := command.Context(), protocol.HistoryRequest{Disk: options.Servers[0].Server, OutputPath: f.outputPath}
 	if request.Checker, request.Script, err = f.readChecker(ctx); err != nil {
 		return err
@@ -98,7 +100,7 @@ func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options strace.O
 	if err != nil {
 		return err
 	}
-	if request.Histories, err = strace.RecordHistory(ctx, options); err != nil {
+	if request.Histories, err = tracer.RecordHistory(ctx, options); err != nil {
 		return err
 	}
 	client, err := protocol.StartTarget(ctx, target, target.Path)
@@ -131,16 +133,18 @@ func (f *checkerFlags) printSummary(command *cobra.Command, t *trace.Trace) {
 
 func newTraceCommand() *cobra.Command {
 	var flags checkerFlags
-	var options strace.Options
+	options := tracer.Options{Limits: tracer.DefaultLimits}
 	var serverArguments, stripefsArguments []string
 	var targetPath string
 	disk := trace.Server{Model: trace.DefaultModel}
 	command := &cobra.Command{
 		Use:   "trace (--server NAME=DIR... | --stripefs NAME=DIR) --checker FILE --output FILE -- COMMAND...",
-		Short: "Trace an unmodified program with strace",
-		Long: "Run COMMAND under strace, and write a trace of what it and its children do to each DIR, which\n" +
+		Short: "Trace an unmodified program",
+		Long: "Run COMMAND, and write a trace of what it and its children do to each DIR, which\n" +
 			"stands for one server's disk. With --stripefs, their calls are repeated on the 12 servers of\n" +
-			"stripefs, one rank per process, and the checker finds the recovered files in NAME.\n\n" + checkerHelp,
+			"stripefs, one rank per process, and the checker finds the recovered files in NAME.\n\n" +
+			"A concurrent COMMAND then runs again in a sandbox, on private copies and with calls held back,\n" +
+			"to test which of its threads and processes wait for each other.\n\n" + checkerHelp,
 		Example: "  crashcut trace --server disk=data --checker check.sh --output edit.trace -- sed -i s/old/new/ data/file",
 		Args:    requireArguments(1, -1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -151,7 +155,7 @@ func newTraceCommand() *cobra.Command {
 				flagName, serverArguments = "--stripefs", stripefsArguments
 			}
 			for _, argument := range serverArguments {
-				server := strace.Server{Server: disk}
+				server := tracer.Server{Server: disk}
 				if server.Name, server.Directory, _ = strings.Cut(argument, "="); server.Directory == "" {
 					return fmt.Errorf("%s is %q; expected NAME=DIR", flagName, argument)
 				}
@@ -163,7 +167,9 @@ func newTraceCommand() *cobra.Command {
 			if len(stripefsArguments) > 0 {
 				return flags.writeTargetTrace(command, options, targetPath)
 			}
-			return flags.writeTrace(command, func() (*trace.Trace, error) { return strace.Record(command.Context(), options) })
+			return flags.writeTrace(command, func() ([]*trace.Trace, error) {
+				return tracer.Record(command.Context(), options)
+			})
 		},
 	}
 	flags.addFlags(command)
@@ -174,8 +180,13 @@ func newTraceCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("server", "stripefs")
 	command.MarkFlagsMutuallyExclusive("server", "stripefs")
 	command.MarkFlagsMutuallyExclusive("server", "target")
-	command.Flags().BoolVar(&options.RecordsStacks, "stacks", false, "name the library function and the source line of each call (slow)")
+	command.Flags().BoolVar(&options.RecordsStacks, "stacks", false, "name the library function and the source line of each call")
 	command.Flags().StringArrayVar(&options.Exclusions, "exclude", nil, "leave out the files whose name, or path from DIR, matches `PATTERN` (repeatable)")
+	command.Flags().IntVar(&options.MaxRerunCount, "reruns", options.MaxRerunCount,
+		"repeat a concurrent command at most `N` times")
+	command.Flags().DurationVar(&options.HoldTime, "hold-time", options.HoldTime,
+		"hold a call for at least `DURATION` while another task may continue")
+	command.Flags().DurationVar(&options.Timeout, "rerun-timeout", options.Timeout, "end the reruns after `DURATION`")
 	addChoiceFlag(command, &disk.Model, "model", persistence.GetModelNames(), "persistence `MODEL` of all servers: %s")
 	command.Flags().IntVar(&disk.SectorSize, "sector-size", trace.PageSize, "`BYTES` that a disk writes atomically: 512, 1024, 2048 or 4096")
 	return command
@@ -191,12 +202,12 @@ func newImportCommand() *cobra.Command {
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("jsonl"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.writeTrace(command, func() (*trace.Trace, error) {
+			return flags.writeTrace(command, func() ([]*trace.Trace, error) {
 				graph, err := persistence.ReadGraph(arguments[0])
 				if err != nil {
 					return nil, err
 				}
-				return graph.Trace, validateImportedTrace(graph)
+				return []*trace.Trace{graph.Trace}, validateImportedTrace(graph)
 			})
 		},
 	}

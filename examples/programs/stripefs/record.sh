@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: record.sh WORKLOAD.star OUTPUT.trace
-# Traces stripefs's twelve server processes with strace instead of the SDK. The workload has one
+# Traces stripefs's twelve server processes with crashcut trace instead of the SDK. The workload has one
 # rank, and its check uses only calls that run has too.
 set -eu
 cluster=$(realpath "$(dirname "$0")/cluster.sh") workload=$(realpath "$1") output=$(realpath "$2")
@@ -23,5 +23,6 @@ set --
 for name in $servers; do
 	set -- "$@" --server "$name=disks/$name"
 done
-crashcut trace "$@" --checker checker.sh --output "$output" -- \
+# Like the SDK, record the one schedule of the single client.
+crashcut trace "$@" --reruns 0 --checker checker.sh --output "$output" -- \
 	sh -ec '. "$1"; run_on_cluster disks "$2" "execute(io, rank)"' sh "$cluster" "$workload"

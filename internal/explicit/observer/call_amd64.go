@@ -1,21 +1,17 @@
 package observer
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path"
 	"strconv"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/model/image"
 )
-
-// maxLinkCount is the number of symbolic links that Linux follows in one path.
-const maxLinkCount = 40
 
 // call is a system call that a task is about to make.
 type call struct {
@@ -44,7 +40,7 @@ func (c *call) interpretCall() error {
 	switch {
 	case err != nil:
 		return err
-	case message == foreignABIMessage:
+	case message == ptrace.ForeignABIMessage:
 		c.markOpaque()
 	case handlers[number] != nil:
 		handlers[number](c)
@@ -109,51 +105,23 @@ func (c *call) addRead(target *input, offset, length uint64) {
 	c.addAccess(target, image.Access{Kind: image.ContentAccess, Offset: int64(min(offset, limit)), Length: int64(min(length, limit))})
 }
 
-func getArgumentRegister(r *unix.PtraceRegs, index int) *uint64 {
-	return [...]*uint64{&r.Rdi, &r.Rsi, &r.Rdx, &r.R10, &r.R8, &r.R9}[index]
-}
-
-func (c *call) getArgument(index int) uint64 { return *getArgumentRegister(&c.registers, index) }
-
-func (c *call) writeMemory(address uint64, data []byte) error {
-	local := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
-	_, err := unix.ProcessVMWritev(c.taskID, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}, 0)
-	return err
-}
+func (c *call) getArgument(index int) uint64 { return *ptrace.GetArgumentRegister(&c.registers, index) }
 
 // readMemory returns up to length bytes of the task. An invalid address gives none, and makes the call fail.
 func (c *call) readMemory(address uint64, length int) []byte {
-	data := make([]byte, length+1)
-	local, remote := unix.Iovec{Base: &data[0], Len: uint64(length)}, unix.RemoteIovec{Base: uintptr(address), Len: length}
-	length, err := unix.ProcessVMReadv(c.taskID, []unix.Iovec{local}, []unix.RemoteIovec{remote}, 0)
-	if err != nil && !errors.Is(err, unix.EFAULT) {
+	data, err := ptrace.ReadMemory(c.taskID, address, length)
+	if err != nil {
 		c.markOpaque()
 	}
-	return data[:max(length, 0)]
+	return data
 }
 
 func (c *call) readString(address uint64) string {
-	// A chunk does not cross a page, so the end of a mapping cannot make its read fail.
-	const chunkSize = 256
-	var text []byte
-	for len(text) < unix.PathMax {
-		start := address + uint64(len(text))
-		chunk, _, isComplete := bytes.Cut(c.readMemory(start, int(chunkSize-start%chunkSize)), []byte{0})
-		if text = append(text, chunk...); isComplete || len(chunk) == 0 {
-			break
-		}
+	text, err := ptrace.ReadString(c.taskID, address)
+	if err != nil {
+		c.markOpaque()
 	}
-	return string(text)
-}
-
-func (c *call) getTaskDirectory() string { return "/proc/" + strconv.Itoa(c.taskID) }
-
-// getDescriptorPath returns the link in /proc to a descriptor of the task, which may be AT_FDCWD.
-func (c *call) getDescriptorPath(descriptor int32) string {
-	if descriptor == unix.AT_FDCWD {
-		return c.getTaskDirectory() + "/cwd"
-	}
-	return c.getTaskDirectory() + "/fd/" + strconv.Itoa(int(descriptor))
+	return text
 }
 
 // findLinkedInput returns the input that a link in /proc refers to, even if it has no name any more, or nil.
@@ -171,24 +139,17 @@ func (c *call) findLinkedInput(linkPath string) *input {
 
 // findDescriptorInput returns the input that the descriptor in an argument refers to, or nil.
 func (c *call) findDescriptorInput(index int) *input {
-	return c.findLinkedInput(c.getDescriptorPath(int32(c.getArgument(index))))
+	return c.findLinkedInput(ptrace.GetDescriptorPath(c.taskID, int32(c.getArgument(index))))
 }
 
 // getPosition returns the file position of the descriptor in the first argument.
 func (c *call) getPosition() uint64 {
 	c.usesPosition = true
-	var information [len("pos:\t9223372036854775807\n")]byte
-	descriptor, err := unix.Open(c.getTaskDirectory()+"/fdinfo/"+strconv.Itoa(int(int32(c.getArgument(0)))), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		_, err = unix.Read(descriptor, information[:])
-		err = errors.Join(err, unix.Close(descriptor))
-	}
-	text, _, _ := strings.Cut(strings.TrimPrefix(string(information[:]), "pos:\t"), "\n")
-	position, parseErr := strconv.ParseUint(text, 10, 64)
-	if err != nil || parseErr != nil {
+	position, _, err := ptrace.ReadDescription(c.taskID, int32(c.getArgument(0)))
+	if err != nil {
 		c.markOpaque()
 	}
-	return position
+	return uint64(position)
 }
 
 // resolution is the end of the walk along a path.
@@ -206,11 +167,11 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 	current := "/"
 	var directory, target *input
 	if !path.IsAbs(filePath) {
-		if target = c.findLinkedInput(c.getDescriptorPath(descriptor)); filePath == "" {
-			return resolution{absolutePath: c.getDescriptorPath(descriptor), target: target}
+		if target = c.findLinkedInput(ptrace.GetDescriptorPath(c.taskID, descriptor)); filePath == "" {
+			return resolution{absolutePath: ptrace.GetDescriptorPath(c.taskID, descriptor), target: target}
 		}
 		var err error
-		if current, err = os.Readlink(c.getDescriptorPath(descriptor)); err != nil {
+		if current, err = os.Readlink(ptrace.GetDescriptorPath(c.taskID, descriptor)); err != nil {
 			return c.abandonWalk(err)
 		}
 	}
@@ -221,7 +182,7 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 		}
 		next := path.Join(current, name)
 		if next == "/proc/self" || next == "/proc/thread-self" {
-			next = c.getTaskDirectory()
+			next = ptrace.GetTaskDirectory(c.taskID)
 		}
 		if c.warmed != nil && strings.HasPrefix(next, "/proc/") && name == strconv.Itoa(c.warmed.pid) && !strings.Contains(next, "/fd") {
 			c.mustRepeat = true // The checker means its own directory, but names that of the template.
@@ -243,7 +204,7 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 			continue
 		}
 		content, err := os.Readlink(next)
-		if linkCount++; err != nil || linkCount > maxLinkCount {
+		if linkCount++; err != nil || linkCount > ptrace.MaxLinkCount {
 			return c.abandonWalk(err)
 		}
 		if rest == "" && strings.HasPrefix(next, "/proc/") {

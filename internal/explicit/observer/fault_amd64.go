@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
 )
 
 // The values of si_code: SI_USER, SI_QUEUE, SI_TKILL, and for SIGBUS, BUS_ADRERR and BUS_MCEERR_AO.
@@ -58,7 +60,7 @@ func (c *call) recordKillRequest() {
 	case unix.SYS_TGKILL, unix.SYS_RT_TGSIGQUEUEINFO:
 		signalIndex = 2
 	case unix.SYS_PIDFD_SEND_SIGNAL:
-		information, _ := os.ReadFile(fmt.Sprint(c.getTaskDirectory(), "/fdinfo/", targetID))
+		information, _ := os.ReadFile(fmt.Sprint(ptrace.GetTaskDirectory(c.taskID), "/fdinfo/", targetID))
 		_, text, _ := strings.Cut(string(information), "\nPid:")
 		if _, err := fmt.Sscan(text, &targetID); err != nil || c.getArgument(3) != 0 {
 			targetID = allProcesses
@@ -104,17 +106,17 @@ func (c *call) recordCPULimit() {
 }
 
 // recordSignal examines each status of a task before the observer acts on it.
-func (e *execution) recordSignal(stop taskStatus) {
-	owner, status := e.tasks[stop.id], stop.status
+func (e *execution) recordSignal(stop ptrace.Event) {
+	owner, status := e.tasks[stop.TaskID], stop.Status
 	if !status.Stopped() {
-		e.endedTasks, e.endingSignals = append(e.endedTasks, stop.id), append(e.endingSignals, status.Signal())
+		e.endedTasks, e.endingSignals = append(e.endedTasks, stop.TaskID), append(e.endingSignals, status.Signal())
 	}
 	switch {
 	case owner == nil || e.tasks[e.rootID] == nil || e.isAbandoned: // The observer ends the remaining tasks.
 	case status.Stopped() && status.StopSignal()&^0x80 != unix.SIGTRAP && !slices.Contains(harmlessSignals, status.StopSignal()):
-		e.recordDelivery(stop.id, status.StopSignal())
+		e.recordDelivery(stop.TaskID, status.StopSignal())
 	case owner == e.root: // Run.Status has its signal.
-	case owner.ownCPULimit != nil && 2*stop.cpuTime.Seconds() >= float64(owner.ownCPULimit.Cur): // The kernel only samples the time for a limit.
+	case owner.ownCPULimit != nil && 2*stop.CPUTime.Seconds() >= float64(owner.ownCPULimit.Cur): // The kernel only samples the time for a limit.
 	case status.Signal() == unix.SIGXCPU,
 		status.Signal() == unix.SIGKILL && !slices.Contains(e.killedProcesses, owner):
 		e.addFault("one of its processes was ended by the signal %q", status.Signal())
@@ -210,7 +212,7 @@ func (c *call) verifyOpenedFile() {
 // hasFileType reports whether the first argument is a descriptor of a file with that type.
 func (c *call) hasFileType(fileType uint32) bool {
 	var status unix.Stat_t
-	return unix.Stat(c.getDescriptorPath(int32(c.getArgument(0))), &status) == nil && status.Mode&unix.S_IFMT == fileType
+	return unix.Stat(ptrace.GetDescriptorPath(c.taskID, int32(c.getArgument(0))), &status) == nil && status.Mode&unix.S_IFMT == fileType
 }
 
 // getWriteLength returns the result that the call has if it is a complete write, or else 0.

@@ -14,8 +14,6 @@ import (
 const (
 	// lastKnownCall is the highest number up to which a call without a handler reveals nothing about a file.
 	lastKnownCall = unix.SYS_MSEAL
-	// foreignABIMessage is the filter's message for a call with the numbers of another architecture.
-	foreignABIMessage = 1
 )
 
 // pathUse is a set of flags that describe what a call does with the file that it names.

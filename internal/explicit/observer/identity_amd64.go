@@ -1,6 +1,10 @@
 package observer
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
+)
 
 // A template has its own ID in memory: the C library stores the thread ID at start-up, and programs store the process ID.
 // The checker therefore sees its first process under the ID of the template, in the arguments and results of all calls.
@@ -42,7 +46,7 @@ func (c *call) translateIDs() error {
 	}
 	translated := c.registers
 	for _, index := range idArguments[number] {
-		switch argument := getArgumentRegister(&translated, index); int(int32(*argument)) {
+		switch argument := ptrace.GetArgumentRegister(&translated, index); int(int32(*argument)) {
 		case c.warmed.pid:
 			*argument = uint64(c.rootID)
 		case -c.warmed.pid:

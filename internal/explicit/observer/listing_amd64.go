@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/model/image"
 )
 
@@ -26,13 +27,13 @@ type listingKey struct {
 // listDirectory handles getdents64.
 func (c *call) listDirectory() {
 	key := listingKey{c.owner, int32(c.getArgument(0)), c.findDescriptorInput(0)}
-	if directoryPath, _ := os.Readlink(c.getDescriptorPath(key.descriptor)); key.directory == nil && !c.isScratchPath(directoryPath) &&
+	if directoryPath, _ := os.Readlink(ptrace.GetDescriptorPath(c.taskID, key.descriptor)); key.directory == nil && !c.isScratchPath(directoryPath) &&
 		!isTemporaryPath(directoryPath) {
 		return
 	}
 	c.addAccess(key.directory, image.Access{Kind: image.ListingAccess})
 	if c.getPosition() == 0 {
-		c.listings[key] = readSortedRecords(c.getDescriptorPath(key.descriptor))
+		c.listings[key] = readSortedRecords(ptrace.GetDescriptorPath(c.taskID, key.descriptor))
 	}
 	if c.listings[key] != nil {
 		c.handleReturn = func(registers *unix.PtraceRegs) error { return c.returnRecords(key, registers) }
@@ -72,5 +73,5 @@ func (c *call) returnRecords(key listingKey, registers *unix.PtraceRegs) error {
 		data = append(data, records[0]...)
 	}
 	c.listings[key], registers.Rax = records, uint64(len(data))
-	return errors.Join(c.writeMemory(c.getArgument(1), data), unix.PtraceSetRegs(c.taskID, registers))
+	return errors.Join(ptrace.WriteMemory(c.taskID, c.getArgument(1), data), unix.PtraceSetRegs(c.taskID, registers))
 }

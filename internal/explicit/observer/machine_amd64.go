@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -118,7 +119,7 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 		c.lastSearch = name // An interpreter tries each directory of its modules.
 	}
 	c.previousMissingName = name
-	commandLine, _ := os.ReadFile(c.getTaskDirectory() + "/cmdline") // The task may have been killed.
+	commandLine, _ := os.ReadFile(ptrace.GetTaskDirectory(c.taskID) + "/cmdline") // The task may have been killed.
 	isArgument := bytes.Contains(commandLine, []byte("\x00"+file.requestedPath+"\x00"))
 	isNamed := isArgument || path.IsAbs(file.requestedPath) && bytes.Contains(c.script, []byte(file.requestedPath))
 	if use&opens != 0 && isArgument && topName != "sys" {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -86,7 +87,7 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 		}
 		c.file.target.isStatusRead = true
 		if mask := c.getArgument(3); c.registers.Orig_rax == unix.SYS_STATX && mask&unix.STATX_UID == 0 { // Otherwise it asks for all fields.
-			program, _ := os.Readlink(c.getTaskDirectory() + "/exe") // The task may have been killed.
+			program, _ := os.Readlink(ptrace.GetTaskDirectory(c.taskID) + "/exe") // The task may have been killed.
 			// The output of "ls -s" is usually just a log.
 			c.usesBlocks = c.usesBlocks || mask&unix.STATX_BLOCKS != 0 && path.Base(program) != "ls"
 			c.usesTimes = c.usesTimes || mask&(unix.STATX_ATIME|unix.STATX_MTIME|unix.STATX_CTIME|unix.STATX_BTIME) != 0
@@ -121,7 +122,7 @@ func editMemory[Value any](c *call, address uint64, edit func(*Value)) error {
 		return nil
 	}
 	edit(value)
-	return c.writeMemory(address, data)
+	return ptrace.WriteMemory(c.taskID, address, data)
 }
 
 // getAllocation returns the size and the block count that the checker sees of c.file.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -21,58 +22,21 @@ const (
 	// maxTemplateOutputLength bounds what each run repeats of the output of a template.
 	maxTemplateOutputLength = 1 << 20
 
-	basicOptions = unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_EXITKILL
-	allOptions   = basicOptions | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC
-	// returnSignal marks the stop at the return of a system call.
-	returnSignal = unix.SIGTRAP | 0x80
 	// instructionLength is that of the instruction syscall.
 	instructionLength = 2
 )
 
-type taskStatus struct {
-	id     int
-	status unix.WaitStatus
-	// cpuTime is that of the process and its reaped children.
-	cpuTime time.Duration
-}
-
 // tracer receives the status changes of all traced tasks.
 type tracer struct {
 	// deferred holds those that arrived during a wait for another task.
-	deferred []taskStatus
+	deferred []ptrace.Event
 	// lastCPUTime belongs to the latest result of waitForTask.
 	lastCPUTime time.Duration
 }
 
-// The checker runs during the calls of receiveStatus and resumeTask. They bypass the Go scheduler, whose monitor thread
-// would otherwise wake every 20 µs to hand the processor to goroutines that the observer does not have.
-
-func receiveStatus() (taskStatus, error) {
-	for {
-		var status unix.WaitStatus
-		var usage unix.Rusage
-		const anyTask = ^uintptr(0)
-		id, _, errno := unix.RawSyscall6(unix.SYS_WAIT4, anyTask, uintptr(unsafe.Pointer(&status)), unix.WALL, uintptr(unsafe.Pointer(&usage)), 0, 0)
-		if errno == 0 {
-			return taskStatus{int(id), status, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}, nil
-		} else if errno != unix.EINTR {
-			return taskStatus{}, errno
-		}
-	}
-}
-
-func resumeTask(request uintptr, id, signal int) error {
-	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, request, uintptr(id), 0, uintptr(signal), 0, 0); errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-func continueTask(id, signal int) error { return resumeTask(unix.PTRACE_CONT, id, signal) }
-
-func (t *tracer) waitForAnyTask() (next taskStatus, err error) {
+func (t *tracer) waitForAnyTask() (next ptrace.Event, err error) {
 	if len(t.deferred) == 0 {
-		return receiveStatus()
+		return ptrace.ReceiveEvent(0)
 	}
 	next, t.deferred = t.deferred[0], t.deferred[1:]
 	return next, nil
@@ -81,13 +45,13 @@ func (t *tracer) waitForAnyTask() (next taskStatus, err error) {
 // waitForTask reaps other tasks meanwhile, because the end of a leader is reported only after that of its threads.
 func (t *tracer) waitForTask(id int) (unix.WaitStatus, error) {
 	for {
-		if index := slices.IndexFunc(t.deferred, func(other taskStatus) bool { return other.id == id }); index >= 0 {
-			status := t.deferred[index].status
-			t.lastCPUTime = t.deferred[index].cpuTime
+		if index := slices.IndexFunc(t.deferred, func(other ptrace.Event) bool { return other.TaskID == id }); index >= 0 {
+			status := t.deferred[index].Status
+			t.lastCPUTime = t.deferred[index].CPUTime
 			t.deferred = slices.Delete(t.deferred, index, index+1)
 			return status, nil
 		}
-		next, err := receiveStatus()
+		next, err := ptrace.ReceiveEvent(0)
 		if err != nil {
 			return 0, err
 		}
@@ -97,7 +61,7 @@ func (t *tracer) waitForTask(id int) (unix.WaitStatus, error) {
 
 // stepTask resumes a task until its next event, or the return of its system call.
 func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
-	if err := resumeTask(unix.PTRACE_SYSCALL, id, 0); err != nil {
+	if err := ptrace.ContinueUntilReturn(id); err != nil {
 		return 0, err
 	}
 	return t.waitForTask(id)
@@ -109,17 +73,17 @@ func (t *tracer) completeCall(id int, handleReturn func() error) error {
 	if err != nil {
 		return err
 	}
-	if status.StopSignal() == returnSignal {
-		return errors.Join(handleReturn(), continueTask(id, 0))
+	if status.StopSignal() == ptrace.ReturnSignal {
+		return errors.Join(handleReturn(), ptrace.ContinueTask(id, 0))
 	}
-	t.deferred = append(t.deferred, taskStatus{id: id, status: status, cpuTime: t.lastCPUTime})
+	t.deferred = append(t.deferred, ptrace.Event{TaskID: id, Status: status, CPUTime: t.lastCPUTime})
 	return nil
 }
 
 // resumeUntilCall resumes a template until the seccomp filter stops it. It discards signals.
 func (t *tracer) resumeUntilCall(id int) error {
 	for {
-		if err := continueTask(id, 0); err != nil {
+		if err := ptrace.ContinueTask(id, 0); err != nil {
 			return err
 		}
 		if status, err := t.waitForTask(id); err != nil || status.TrapCause() == unix.PTRACE_EVENT_SECCOMP {
@@ -176,12 +140,12 @@ func (t *tracer) startLauncher(argument string, command []string, log *os.File) 
 		return nil, err
 	}
 	if _, err = t.waitForTask(launcher.pid); err == nil {
-		err = unix.PtraceSetOptions(launcher.pid, basicOptions) // The other threads of its Go runtime stay untraced.
+		err = unix.PtraceSetOptions(launcher.pid, ptrace.BasicOptions) // The other threads of its Go runtime stay untraced.
 	}
 	for err == nil && launcher.registers.Orig_rax != unix.SYS_EXECVE {
 		err = errors.Join(t.resumeUntilCall(launcher.pid), unix.PtraceGetRegs(launcher.pid, &launcher.registers))
 	}
-	return launcher, errors.Join(err, unix.PtraceSetOptions(launcher.pid, allOptions))
+	return launcher, errors.Join(err, unix.PtraceSetOptions(launcher.pid, ptrace.AllOptions))
 }
 
 // forkTemplate makes source call clone, and returns the ID of the running child, whose parent is this process.
@@ -210,7 +174,7 @@ func (t *tracer) forkTemplate(source *template) (int, error) {
 		}
 	}
 	_, err := t.waitForTask(int(childID))
-	return int(childID), errors.Join(err, unix.PtraceSetRegs(int(childID), &restart), continueTask(int(childID), 0))
+	return int(childID), errors.Join(err, unix.PtraceSetRegs(int(childID), &restart), ptrace.ContinueTask(int(childID), 0))
 }
 
 // getCloneError returns the error of the clone that has failed in a task, or nil if a signal has interrupted it.
@@ -264,5 +228,5 @@ func installFilter(widensReads bool) error {
 			numbers = append(numbers, uint32(number))
 		}
 	}
-	return sandbox.FilterSystemCalls(numbers, lastKnownCall, unix.SECCOMP_RET_TRACE, unix.SECCOMP_RET_TRACE|foreignABIMessage)
+	return sandbox.FilterSystemCalls(numbers, lastKnownCall, unix.SECCOMP_RET_TRACE, unix.SECCOMP_RET_TRACE|ptrace.ForeignABIMessage)
 }

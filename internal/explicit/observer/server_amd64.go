@@ -16,6 +16,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
 )
 
 // IsSupported is whether the observer knows the system calls and registers of this architecture.
@@ -161,20 +163,20 @@ func (s *server) runChecker(request Request) (Run, error) {
 		stop, err := s.waitForAnyTask()
 		switch e.recordSignal(stop); {
 		case err != nil:
-		case stop.status.Stopped() && e.tasks[e.rootID] == nil:
-			err = unix.Kill(stop.id, unix.SIGKILL)
-		case stop.status.Stopped():
+		case stop.Status.Stopped() && e.tasks[e.rootID] == nil:
+			err = unix.Kill(stop.TaskID, unix.SIGKILL)
+		case stop.Status.Stopped():
 			err = e.handleStop(stop)
-		case stop.id == e.rootID:
-			rootStatus = stop.status
-			e.recordExit(e.root, stop.status)
-			delete(e.tasks, stop.id)
+		case stop.TaskID == e.rootID:
+			rootStatus = stop.Status
+			e.recordExit(e.root, stop.Status)
+			delete(e.tasks, stop.TaskID)
 			for id := range e.tasks {
 				_ = unix.Kill(id, unix.SIGKILL) // It may have ended.
 			}
 		default:
-			e.recordExit(e.tasks[stop.id], stop.status)
-			delete(e.tasks, stop.id)
+			e.recordExit(e.tasks[stop.TaskID], stop.Status)
+			delete(e.tasks, stop.TaskID)
 		}
 		if err != nil && !errors.Is(err, unix.ESRCH) { // A stopped task can be killed at any time.
 			return Run{}, err
@@ -242,36 +244,36 @@ func (e *execution) forkRoot() (err error) {
 }
 
 // handleStop resumes a task, unless it is unknown or becomes a template.
-func (e *execution) handleStop(stop taskStatus) error {
-	owner := e.tasks[stop.id]
+func (e *execution) handleStop(stop ptrace.Event) error {
+	owner := e.tasks[stop.TaskID]
 	if owner == nil {
-		e.earlyTasks[stop.id] = true
+		e.earlyTasks[stop.TaskID] = true
 		return nil
 	}
-	unfinished := e.unfinishedCalls[stop.id]
-	delete(e.unfinishedCalls, stop.id)
-	if unfinished != nil && stop.status.StopSignal() == returnSignal {
-		return errors.Join(unfinished.finishCall(), continueTask(stop.id, 0))
+	unfinished := e.unfinishedCalls[stop.TaskID]
+	delete(e.unfinishedCalls, stop.TaskID)
+	if unfinished != nil && stop.Status.StopSignal() == ptrace.ReturnSignal {
+		return errors.Join(unfinished.finishCall(), ptrace.ContinueTask(stop.TaskID, 0))
 	}
-	switch event := stop.status.TrapCause(); event {
+	switch event := stop.Status.TrapCause(); event {
 	case unix.PTRACE_EVENT_SECCOMP:
-		return e.handleCall(stop.id, owner)
+		return e.handleCall(stop.TaskID, owner)
 	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK, unix.PTRACE_EVENT_CLONE, unix.PTRACE_EVENT_EXEC:
 		if event == unix.PTRACE_EVENT_EXEC {
 			owner.attemptedProgram, owner.lastMissingName = "", ""
 		}
-		otherID, err := unix.PtraceGetEventMsg(stop.id)
+		otherID, err := unix.PtraceGetEventMsg(stop.TaskID)
 		if err == nil && event != unix.PTRACE_EVENT_EXEC {
-			err = e.addTask(stop.id, int(otherID))
-		} else if int(otherID) != stop.id {
+			err = e.addTask(stop.TaskID, int(otherID))
+		} else if int(otherID) != stop.TaskID {
 			delete(e.tasks, int(otherID)) // A thread that calls execve takes the ID of its group's leader.
 		}
-		return errors.Join(err, continueTask(stop.id, 0))
+		return errors.Join(err, ptrace.ContinueTask(stop.TaskID, 0))
 	}
-	if stop.status.StopSignal() == unix.SIGPIPE {
+	if stop.Status.StopSignal() == unix.SIGPIPE {
 		owner.isInterrupted = true
 	}
-	return continueTask(stop.id, int(stop.status.StopSignal()))
+	return ptrace.ContinueTask(stop.TaskID, int(stop.Status.StopSignal()))
 }
 
 // addTask registers and starts a new thread or process.
@@ -293,7 +295,7 @@ func (e *execution) addTask(creatorID, id int) error {
 		}
 	}
 	delete(e.earlyTasks, id)
-	return continueTask(id, 0)
+	return ptrace.ContinueTask(id, 0)
 }
 
 // handleCall records the accesses of the system call that a task is about to make.
@@ -322,9 +324,9 @@ func (e *execution) handleCall(id int, owner *process) error {
 	}
 	if c.handleReturn != nil {
 		e.unfinishedCalls[id] = c
-		return resumeTask(unix.PTRACE_SYSCALL, id, 0)
+		return ptrace.ContinueUntilReturn(id)
 	}
-	return continueTask(id, 0)
+	return ptrace.ContinueTask(id, 0)
 }
 
 // canForkRoot reports whether a fork of the first process behaves as a new checker would at this point.

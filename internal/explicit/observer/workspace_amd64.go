@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -92,7 +93,7 @@ func (c *call) recordChange(file resolution) {
 func (c *call) bindSocket() {
 	c.useSocketAddress(modifies)
 	var processID int
-	status, _ := os.ReadFile(c.getTaskDirectory() + "/status") // The task may have been killed.
+	status, _ := os.ReadFile(ptrace.GetTaskDirectory(c.taskID) + "/status") // The task may have been killed.
 	_, status, _ = bytes.Cut(status, []byte("\nTgid:"))
 	_, _ = fmt.Sscan(string(status), &processID)
 	processDescriptor, err := unix.PidfdOpen(processID, 0)

@@ -134,6 +134,9 @@ func openMounts(rules policy) ([]bindMount, error) {
 // listTemporaryDirectories returns the private, writable directories besides the scratch directory. Checkers need them: POSIX
 // semaphores, and so Python's multiprocessing, are files in /dev/shm.
 func (p policy) listTemporaryDirectories() []string {
+	if p.Replica != nil {
+		return p.Replica.ListDirectories()
+	}
 	if len(p.SourceDirectories) > 0 {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"runtime"
@@ -51,10 +52,16 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := json.Unmarshal([]byte(encodedPolicy), &rules); err != nil {
 		return 0, err
 	}
+	userID, groupID, buildFileSystem := unprivilegedID, unprivilegedID, enterFileSystem
+	if rules.Replica != nil {
+		userID, groupID, buildFileSystem = rules.UserID, rules.GroupID, enterReplica
+	} else {
+		syscall.Umask(0o022) // That of the machine must not affect a verdict.
+	}
 	for _, setting := range [][2]string{
-		{"uid_map", fmt.Sprintf("%d %d 1", unprivilegedID, rules.UserID)},
+		{"uid_map", fmt.Sprintf("%d %d 1", userID, rules.UserID)},
 		{"setgroups", "deny"},
-		{"gid_map", fmt.Sprintf("%d %d 1", unprivilegedID, rules.GroupID)},
+		{"gid_map", fmt.Sprintf("%d %d 1", groupID, rules.GroupID)},
 		// When the machine runs out of memory, the kernel kills submitted code before the worker.
 		{"oom_score_adj", "1000"},
 	} {
@@ -62,14 +69,13 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 			return 0, err
 		}
 	}
-	syscall.Umask(0o022) // That of the machine must not affect a verdict.
 	if err := detachTerminal(); err != nil {
 		return 0, fmt.Errorf("detach the controlling terminal: %w", err)
 	}
 	if err := enableLoopback(); err != nil {
 		return 0, fmt.Errorf("enable the loopback interface: %w", err)
 	}
-	if err := enterFileSystem(rules); err != nil {
+	if err := buildFileSystem(rules); err != nil {
 		return 0, err
 	}
 	server := programServer{rules: rules}
@@ -79,7 +85,9 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := dropPrivileges(rules); err != nil {
 		return 0, err
 	}
-	go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.ScratchBytes)) }()
+	if rules.ScratchBytes < math.MaxInt64 {
+		go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.ScratchBytes)) }()
+	}
 	if len(rules.SourceDirectories) > 0 {
 		return 0, server.servePrograms()
 	}

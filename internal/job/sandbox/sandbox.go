@@ -58,6 +58,8 @@ type policy struct {
 	ScratchDirectory string
 	// SourceDirectories is set only for a Reusable.
 	SourceDirectories []string
+	// Replica is set only by NewReplicaCommand.
+	Replica *Replica
 	// UserID and GroupID are those of the worker, which the init process cannot see until it has mapped them.
 	UserID, GroupID int
 }

@@ -24,6 +24,14 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 			return
 		}
 	}
+	if isRerun := len(t.Checker) > 0 && t.Execution.Index > 0; isRerun && found.MissingSynchronization == "" {
+		const remedy = "Make the other tasks wait for the late call, with a barrier, a join or a wait."
+		if found.MissingSynchronization = "nothing prevents this order"; len(crash.Lost) == 0 {
+			found.Fix = remedy
+		} else {
+			found.Fix = remedy + " " + found.Fix
+		}
+	}
 	if race, isFound := findRace(t, *found); isFound {
 		found.MissingSynchronization = race.Description
 		needsNoCrash := crash.Restart == nil && len(found.Orderings) == 1 && found.Orderings[0].Kind == report.Atomicity &&

@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # An accepted loss of a time stamp must not accept the loss of the model state of the same length, between the same synced ranges.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

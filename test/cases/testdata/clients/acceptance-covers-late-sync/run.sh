@@ -1,7 +1,6 @@
 #!/bin/bash
 # known-bug
 # The entry for an unsynced last step must not accept a new mistake in every other step. Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The entry for an unsynced last step must not accept a misplaced sync in every other step.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.sh <<'END'

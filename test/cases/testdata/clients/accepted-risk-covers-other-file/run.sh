@@ -1,5 +1,5 @@
 #!/bin/bash
-# requires: strace python3
+# requires: python3
 # Exit status: 1 while the bug shows, 0 if crashcut is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT

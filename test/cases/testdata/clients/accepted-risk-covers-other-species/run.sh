@@ -1,6 +1,5 @@
 #!/bin/bash
 # The accepted risk of a traced program covers another file whose constant name differs in a digit.
-# requires: strace
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT

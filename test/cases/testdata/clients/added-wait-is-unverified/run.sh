@@ -1,7 +1,6 @@
 #!/bin/bash
 # known-bug: timing
 # A program that now waits for its sync must be "fixed". Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 printf 'def check(io):\n    if io.reached("saved"):\n        io.expect("/disk/f", 0, "new")\n' >check.star

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A checker that asks for the sizes of many large files must not be delayed by their content.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir library

@@ -1,6 +1,5 @@
 #!/bin/bash
 # The entry for a finding of a program with concurrent writers must apply to each trace, whatever their schedule.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

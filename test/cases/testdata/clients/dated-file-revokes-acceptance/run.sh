@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # An accepted risk must apply to the next trace of the same program, whose log has a time stamp in its name and varies in length.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # A real fix must be fixed although the checker imports a module only when it finds damage.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir library

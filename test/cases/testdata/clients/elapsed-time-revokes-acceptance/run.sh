@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # An unchanged program loses its accepted risk if a logged duration gains a digit. Status 1: the bug shows.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

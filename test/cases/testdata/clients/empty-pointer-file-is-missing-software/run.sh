@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # A checker that follows a damaged "latest" file must give a finding, not an error about missing software. Status 1: the bug shows.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 # check_program CHECKER. The program does not sync the data of "latest".

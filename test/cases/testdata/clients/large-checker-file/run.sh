@@ -1,6 +1,6 @@
 #!/bin/bash
 # A weakened module of a checker must not give "fixed", although the change keeps its size and lies beyond 256 KiB.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 export PYTHONDONTWRITEBYTECODE=1

@@ -1,7 +1,6 @@
 #!/bin/bash
 # known-bug
 # A change to reference data that a checker only lists must not give "fixed". Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 trace_job() {

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A reworded or removed success message must not give "fixed", although it lies beyond byte 80 of its write. Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.sh <<'END'

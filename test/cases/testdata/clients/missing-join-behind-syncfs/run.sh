@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program that prints "saved" before it joins its writer thread must fail, whichever call that thread syncs with. Status 1: the bug shows.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 printf 'def check(io):\n    if io.reached("saved"):\n        io.expect("/disk/f", 0, "new")\n' >check.star

@@ -1,7 +1,6 @@
 #!/bin/bash
 # known-bug
 # One more syncfs of another server revokes an accepted risk. Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 printf 'def check(io):\n    if io.reached("saved"):\n        io.expect("/disk/logs/status", 0, "new")\n' >check.star

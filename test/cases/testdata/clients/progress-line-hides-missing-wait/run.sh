@@ -1,7 +1,5 @@
 #!/bin/bash
-# known-bug: timing
 # A background job's progress line must not hide the missing wait for that job. Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 printf 'def check(io):\n    if io.reached("saved"):\n        io.expect("/disk/f", 0, "new")\n' >check.star

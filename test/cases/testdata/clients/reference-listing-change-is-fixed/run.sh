@@ -1,6 +1,5 @@
 #!/bin/bash
 # A change to reference data that a checker only lists or stats must not give "fixed". Status 1: the bug shows.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 trace_job() {

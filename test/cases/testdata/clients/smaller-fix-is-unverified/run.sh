@@ -1,7 +1,6 @@
 #!/bin/bash
 # known-bug
 # A real fix of a traced program must be fixed although it starts fewer processes, or adds a hard link to the file.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

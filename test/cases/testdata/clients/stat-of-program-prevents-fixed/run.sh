@@ -1,7 +1,7 @@
 #!/bin/bash
 # known-bug
 # A real fix is unverified if the checker calls is_file on the program beside its references. Status 1: the bug shows.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir project && echo new >project/state.reference || exit 2

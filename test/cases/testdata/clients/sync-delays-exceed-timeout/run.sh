@@ -1,8 +1,7 @@
 #!/bin/bash
 # A correct program that waits 5 s for a save with fsync and syncfs beside a computing thread must pass. Status 1: the bug shows.
-# known-bug: timing
 # exclusive
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 printf 'def check(io):\n    if io.reached("saved"):\n        io.expect("/disk/f", 0, "new")\n' >check.star

@@ -1,6 +1,6 @@
 #!/bin/bash
 # An accepted risk of a traced program must cover one mistake.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# requires: strace cc python3
+# requires: cc python3
 # Exit status: 1 while the bug shows, 0 if crashcut is right, 2 if the set-up fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2

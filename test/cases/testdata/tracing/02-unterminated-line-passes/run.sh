@@ -1,6 +1,5 @@
 #!/bin/bash
 # A line that precedes its sync must fail behind sed and tee, also if the output ends without a newline.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.sh <<'END'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A checker whose optional import has a fallback under "except Exception" must get its finding.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && touch data/file

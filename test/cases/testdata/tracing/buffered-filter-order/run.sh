@@ -1,6 +1,5 @@
 #!/bin/bash
 # STDOUT_FILE must be a prefix of the output of one writer, also behind a filter that prints blocks of 4,096 bytes.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.sh <<'END'

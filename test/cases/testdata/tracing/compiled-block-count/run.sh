@@ -1,6 +1,5 @@
 #!/bin/bash
 # A checker that rejects one particular st_blocks from du must get its finding.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && truncate -s 32K data/file

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A line that a filter changes must count as printed when its source writes it.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && touch data/file

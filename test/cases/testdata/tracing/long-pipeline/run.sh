@@ -1,6 +1,5 @@
 #!/bin/bash
 # A line that precedes its sync must fail behind grep, sed and tee, also in an output of several blocks.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.sh <<'END'

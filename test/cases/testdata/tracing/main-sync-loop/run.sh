@@ -1,6 +1,6 @@
 #!/bin/bash
 # A loop of syncs in the main thread must not starve a worker's sync.
-# requires: strace python3
+# requires: python3
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || { echo "HARNESS FAILURE: mktemp failed"; exit 2; }
 trap 'rm -rf "$work_directory"' EXIT

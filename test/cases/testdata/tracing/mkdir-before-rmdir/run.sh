@@ -1,6 +1,6 @@
 #!/bin/bash
 # EEXIST from mkdir must order processes if rmdir follows it.
-# requires: strace python3
+# requires: python3
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || { echo "HARNESS FAILURE: mktemp failed"; exit 2; }
 trap 'rm -rf "$work_directory"' EXIT

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A finding that only a narrower directory removes must not be fixed.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

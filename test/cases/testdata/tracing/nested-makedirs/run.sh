@@ -1,6 +1,6 @@
 #!/bin/bash
 # os.makedirs of a subdirectory must not hide a missing wait.
-# requires: strace python3
+# requires: python3
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || { echo "HARNESS FAILURE: mktemp failed"; exit 2; }
 trap 'rm -rf "$work_directory"' EXIT

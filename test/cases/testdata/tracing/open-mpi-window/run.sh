@@ -1,6 +1,6 @@
 #!/bin/bash
 # --stripefs must accept Open MPI ranks that allocate a window.
-# requires: strace cc ompi_info
+# requires: cc ompi_info
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mpi_directory=$(dirname "$(command -v ompi_info)")

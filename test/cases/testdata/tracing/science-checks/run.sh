@@ -1,6 +1,6 @@
 #!/bin/bash
 # The shipped checks judge a partial Zarr chunk, a netCDF file without records, a changed attribute, and late padding.
-# requires: strace ncdump
+# requires: ncdump
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 python=$(dirname "$(command -v ncdump)")/python3

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The shipped Zarr check must pass a program that atomically extends a compressed partial chunk twice.
-# requires: strace gzip
+# requires: gzip
 # known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT

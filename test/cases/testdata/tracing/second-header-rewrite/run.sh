@@ -1,6 +1,6 @@
 #!/bin/bash
 # The shipped netCDF check must pass a program that atomically replaces its file twice, each time with another attribute.
-# requires: strace ncgen
+# requires: ncgen
 # known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT

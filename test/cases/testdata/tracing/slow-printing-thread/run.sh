@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program that prints "saved" before its sync must fail, although a thread of its log filter prints only every 5 s.
-# requires: strace python3
+# requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >check.star <<'END'

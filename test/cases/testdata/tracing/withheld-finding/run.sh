@@ -1,6 +1,5 @@
 #!/bin/bash
 # --fail-fast must report the finding of a checker whose first runs have failed.
-# requires: strace
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && head -c 49152 /dev/zero >data/file

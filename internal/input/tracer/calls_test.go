@@ -1,0 +1,254 @@
+package tracer
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func openDescriptor(path string, flags int) int {
+	return requireValue(unix.Open(path, flags|unix.O_RDWR|unix.O_CREAT, 0o644))
+}
+
+func writeText(descriptor int, text string) { requireValue(unix.Write(descriptor, []byte(text))) }
+
+func init() {
+	scenarios["offsets"] = func() {
+		first := openDescriptor("a/f", 0)
+		second := requireValue(unix.FcntlInt(uintptr(first), unix.F_DUPFD_CLOEXEC, 50))
+		writeText(first, "12")
+		requireValue(unix.Writev(second, [][]byte{[]byte("3"), []byte("45")}))
+		requireValue(unix.Pwritev(first, [][]byte{[]byte("6")}, 20))
+		requireValue(unix.Seek(first, 1, 0))
+		requireValue(unix.Read(second, make([]byte, 2)))
+		requireValue(unix.Pwritev2(first, [][]byte{[]byte("7")}, -1, unix.RWF_DSYNC))
+		requireValue(unix.FcntlInt(uintptr(first), unix.F_SETFL, unix.O_APPEND))
+		requireValue(unix.Pwrite(second, []byte("8"), 0))
+		writeText(openDescriptor("a/f", unix.O_TRUNC|unix.O_SYNC), "9")
+		requireSuccess(unix.Fallocate(first, unix.FALLOC_FL_KEEP_SIZE, 0, 9000))
+		requireSuccess(unix.Fallocate(first, 0, 10, 20))
+		requireSuccess(unix.Truncate("a/f", 5))
+		requireSuccess(unix.Syncfs(first))
+	}
+	scenarios["names"] = func() {
+		requireSuccess(unix.Mkdir("a/d", 0o755))
+		directory := requireValue(unix.Open("a/d", unix.O_DIRECTORY, 0))
+		requireSuccess(unix.Fchdir(directory))
+		requireSuccess(unix.Rename("../d", "../e"))
+		requireSuccess(unix.Symlinkat("../e", directory, "self"))
+		file := openDescriptor("self/self/f", 0)
+		requireSuccess(unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", file), directory, "self/../g", unix.AT_SYMLINK_FOLLOW))
+		requireSuccess(unix.Setxattr("self/f", "user.key", []byte("value"), 0))
+		requireSuccess(unix.Unlinkat(directory, "f", 0))
+		writeText(file, "linked")
+		requireSuccess(unix.Unlink("../g"))
+		writeText(file, "unlinked")
+		requireSuccess(unix.Unlink("self"))
+		requireSuccess(unix.Fsync(directory))
+		requireSuccess(unix.Unlinkat(unix.AT_FDCWD, "../e/", unix.AT_REMOVEDIR))
+	}
+	scenarios["copies"] = func() {
+		source, outside, destination := openDescriptor("a/source", 0), openDescriptor("outside", 0), openDescriptor("a/copy", 0)
+		requireValue(unix.CopyFileRange(source, new(int64(1)), destination, nil, 2, 0))
+		requireValue(unix.Sendfile(destination, source, nil, 2))
+		requireValue(unix.Read(outside, make([]byte, 1)))
+		requireValue(unix.CopyFileRange(outside, nil, destination, new(int64(10)), 100, 0))
+		requireValue(unix.Sendfile(1, source, nil, 100))
+	}
+	scenarios["threads"] = func() {
+		var group sync.WaitGroup
+		for index := range 8 {
+			group.Go(func() {
+				file := openDescriptor(fmt.Sprint("a/", index), unix.O_APPEND)
+				for range 20 {
+					writeText(file, fmt.Sprint(index))
+					requireSuccess(unix.Fdatasync(file))
+				}
+				requireSuccess(unix.Close(file))
+			})
+		}
+		group.Wait()
+	}
+	scenarios["syncs"] = func() {
+		for _, access := range []int{unix.O_RDWR, unix.O_RDONLY} {
+			pages := requireValue(unix.Mmap(requireValue(unix.Open("a/f", access, 0)), 4096, 3*4096, unix.PROT_READ, unix.MAP_SHARED))
+			requireSuccess(unix.Msync(pages, unix.MS_ASYNC))
+			requireSuccess(unix.Msync(pages[4096:4097], unix.MS_SYNC))
+		}
+		requireSuccess(unix.Syncfs(requireValue(unix.Open("/proc", unix.O_RDONLY, 0))))
+		requireSuccess(unix.Syncfs(openDescriptor("outside", 0)))
+	}
+	scenarios["vmsplice"] = func() {
+		for _, text := range []string{"first", "second"} {
+			vector := unix.Iovec{Base: &[]byte(text)[0], Len: uint64(len(text))}
+			if _, err := unix.Vmsplice(1, []unix.Iovec{vector}, 0); err != nil && text == "second" {
+				writeText(1, text)
+			}
+		}
+	}
+	scenarios["mmap"] = func() {
+		requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED))
+	}
+	scenarios["mprotect"] = func() {
+		requireSuccess(unix.Mprotect(requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), unix.PROT_WRITE))
+	}
+	scenarios["punch"] = func() {
+		requireSuccess(unix.Fallocate(openDescriptor("a/f", 0), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 1))
+	}
+	scenarios["exchange"] = func() {
+		openDescriptor("a/g", 0)
+		requireSuccess(unix.Renameat2(unix.AT_FDCWD, "a/f", unix.AT_FDCWD, "a/g", unix.RENAME_EXCHANGE))
+	}
+	scenarios["tmpfile"] = func() {
+		file := requireValue(unix.Open("a", unix.O_TMPFILE|unix.O_RDWR, 0o644))
+		writeText(file, "anonymous")
+		requireSuccess(unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", file), unix.AT_FDCWD, "a/g", unix.AT_SYMLINK_FOLLOW))
+	}
+	scenarios["passing"] = func() {
+		pair := requireValue(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+		requireSuccess(unix.Sendmsg(pair[0], []byte("x"), unix.UnixRights(openDescriptor("a/f", 0)), nil, 0))
+		control := make([]byte, unix.CmsgSpace(4))
+		_, _, _, _, err := unix.Recvmsg(pair[1], make([]byte, 1), control, 0)
+		requireSuccess(err)
+		writeText(requireValue(unix.ParseUnixRights(&requireValue(unix.ParseSocketControlMessage(control))[0]))[0], "x")
+	}
+	scenarios["exec"] = func() {
+		requireSuccess(unix.Dup2(openDescriptor("a/f", 0), 7))
+		go func() { requireSuccess(unix.Exec("/bin/sh", []string{"sh", "-c", "printf x >&7"}, os.Environ())) }()
+		select {}
+	}
+}
+
+func getShellCommand(script string) []string { return []string{"sh", "-ec", script} }
+
+func TestCallsBecomeEvents(t *testing.T) {
+	for _, test := range []struct {
+		setup    string
+		command  []string
+		expected string
+	}{
+		{"", getScenarioCommand("offsets"), "create /f; write /f 0 12; write /f 2 345; write /f 20 6; write /f 3 7; fdatasync /f 3+1; write /f 21 8; " +
+			"truncate /f 0; write /f 0 9; fsync /f 0+1; truncate /f 30; truncate /f 5; syncfs"},
+		{"", getScenarioCommand("names"), "mkdir /d; rename /d /e; symlink /e/self ../e; create /e/f; link /e/f /g; setxattr /e/f user.key value; " +
+			"unlink /e/f; write /g 0 linked; unlink /g (handle); write /g 6 unlinked (handle); unlink /e/self; fsync /e; rmdir /e"},
+		{"printf 12345 >a/source; printf xyz >outside", getScenarioCommand("copies"),
+			"create /copy; write /copy 0 23; write /copy 2 12; write /copy 10 yz; mark 345"},
+		{"touch a/f", getScenarioCommand("syncs"), "fdatasync /f 8192+4096; syncfs; syncfs"},
+		{"", getScenarioCommand("vmsplice"), "mark first; mark second"},
+		// rm prints through the C library's buffer.
+		{"touch a/f a/g", getShellCommand("LC_ALL=C rm -v a/f a/g"), "unlink /f; mark removed 'a/f'; unlink /g; mark removed 'a/g'"},
+		{"", getScenarioCommand("passing"), "create /f; write /f 0 x"},
+		{"", getShellCommand("printf ab >s; printf c >>s; mv s t; cp t u; cp u a/f; rm t u"), "create /f; write /f 0 abc"},
+		{"", getShellCommand("for d in a b; do ln -sfn $d current; mkdir current/$d; done"), "mkdir /a; mkdir /b"},
+		{"", getScenarioCommand("exec"), "create /f; write /f 0 x"},
+		{"", getShellCommand("exec 3>a/f; printf 1 >&3; (printf 2 >&3); sh -c 'printf 3' >&3; printf 4 >>a/f; printf saved; echo error >&2"),
+			"create /f; write /f 0 1; write /f 1 2; write /f 2 3; write /f 3 4; mark saved"},
+		{"printf old >a/f; ln a/f a/g; ln -s a link", getShellCommand("exec 3>>a/f; rm link/f; printf new >a/h; mv link/h a/g; printf x >&3"),
+			"unlink /f; create /h; write /h 0 new; rename /h /g (handle); write /g 3 x (handle)"},
+	} {
+		recorded, err := recordCommand(t, test.setup, test.command)
+		if err != nil {
+			t.Errorf("%q: %v", test.command, err)
+		} else if actual := describeEvents(recorded); actual != test.expected {
+			t.Errorf("%q:\n  actual %s\nexpected %s", test.command, actual, test.expected)
+		}
+	}
+}
+
+func TestThreadsKeepEveryCall(t *testing.T) {
+	recorded, err := recordCommand(t, "", getScenarioCommand("threads"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected := 8 * (1 + 2*20); len(recorded.Events) != expected {
+		t.Fatalf("%d events, expected %d", len(recorded.Events), expected)
+	}
+	for index, event := range recorded.Events {
+		for _, concurrent := range recorded.Events[index-int(event.ConcurrentCount) : index] {
+			if concurrent.Path == event.Path {
+				t.Fatalf("event %d is concurrent with an earlier call of its own thread", index)
+			}
+		}
+	}
+}
+
+func TestUnmodelledChangeIsAnErrorUnlessExcluded(t *testing.T) {
+	for _, test := range []struct {
+		command  []string
+		expected string
+	}{
+		{getScenarioCommand("mmap"), "mmap by tracer.test: a shared writable mapping"},
+		{getScenarioCommand("mprotect"), "mprotect by tracer.test: a shared writable mapping"},
+		{getScenarioCommand("punch"), "FALLOC_FL_PUNCH_HOLE is not modelled"},
+		{getScenarioCommand("exchange"), "RENAME_EXCHANGE is not modelled"},
+		{getScenarioCommand("tmpfile"), "O_TMPFILE is not modelled"},
+		{getShellCommand("mkfifo a/g; rm a/g"), "creating a special file"},
+		{getShellCommand("mv a/f b/f"), "are not on one server"},
+		{getShellCommand("ln a/f outside"), "are not on one server"},
+	} {
+		const setup = "printf content >a/f"
+		if _, err := recordCommand(t, setup, test.command); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q: error %v, expected %q", test.command, err, test.expected)
+		}
+		if test.expected == "O_TMPFILE is not modelled" {
+			continue // The file has no name that a pattern could exclude.
+		}
+		if recorded, err := recordCommand(t, setup, test.command, "f", "/g"); err != nil || len(recorded.Setup)+len(recorded.Events) > 0 {
+			t.Errorf("%q with exclusions: trace %+v, error %v", test.command, recorded, err)
+		}
+	}
+}
+
+func TestUntracedChangeAndFailedCommandAreErrors(t *testing.T) {
+	for script, expected := range map[string]string{
+		"printf x >>outside": "does not rebuild",
+		"exit 3":             "exit status 3",
+	} {
+		if _, err := recordCommand(t, "touch a/f; ln a/f outside", getShellCommand(script)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error %v, expected %q", script, err, expected)
+		}
+	}
+}
+
+func TestInvalidOptionsAreRejected(t *testing.T) {
+	directory := t.TempDir()
+	newServer := func(name, model, directory string) Server {
+		return Server{trace.Server{Name: name, Model: model, SectorSize: 4096}, directory}
+	}
+	valid := newServer("a", trace.DefaultModel, directory)
+	for expected, options := range map[string]Options{
+		"overlap":               {Servers: []Server{valid, newServer("b", trace.DefaultModel, directory+"/.")}},
+		"no such file":          {Servers: []Server{newServer("a", trace.DefaultModel, directory+"/missing")}},
+		"not a valid file name": {Servers: []Server{newServer("../a", trace.DefaultModel, directory)}},
+		"ext9":                  {Servers: []Server{newServer("a", "ext9", directory)}},
+		"exclusion":             {Servers: []Server{valid}, Exclusions: []string{"["}},
+	} {
+		options.Command, options.Limits = []string{"true"}, DefaultLimits
+		if _, err := Record(t.Context(), options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestSignalDoesNotInterruptSync(t *testing.T) {
+	t.Parallel()
+	programPath := compileProgram(t, "-static", "-DSTEP_COUNT=3000", "testdata/signals.c")
+	testutil.RequireValue(recordCommand(t, "", []string{"env", "-i", programPath}))(t)
+}
+
+func TestStoppedProcessWaitsForItsContinuation(t *testing.T) {
+	t.Parallel()
+	const script = `sh -c 'kill -STOP $$; mkdir a/second' & until grep -qi 'State:.t' /proc/$!/status; do :; done
+		sleep 0.3; mkdir a/first; until [ -d a/second ]; do kill -CONT $! || :; done; wait`
+	recorded := testutil.RequireValue(recordCommand(t, "", getShellCommand(script)))(t)
+	if actual, expected := describeEvents(recorded), "mkdir /first; mkdir /second"; actual != expected {
+		t.Errorf("events %q, expected %q", actual, expected)
+	}
+}

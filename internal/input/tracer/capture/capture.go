@@ -1,0 +1,189 @@
+// Package capture runs a program once under ptrace, and logs its changes to the traced directories and its output.
+//
+// The tracer is a copy of the running program, which this package's init function takes over. It executes one such
+// call at a time, so the order of the log is the kernel's, and it asks the kernel for paths, offsets and flags instead
+// of modelling descriptors. In a rerun it holds calls at their entry, to test whether other tasks wait for them.
+package capture
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// TracerArgument and the directory of WriteRequest make the running program a tracer.
+// The traced program inherits the standard streams. What it writes to the standard output becomes marks.
+const TracerArgument = "crashcut-capture"
+
+// The files in the directory of a run.
+const requestName, recordsName, summaryName = "request", "records", "summary"
+
+// Request describes one run.
+type Request struct {
+	Directories
+	// ProgramPath is executed with Arguments, which start with its name.
+	ProgramPath, WorkingDirectory string
+	Arguments, Environment        []string
+	RecordsStacks, RecordsCloses  bool
+	// PreloadedLibrary, unless empty, is the content of a shared library for LD_PRELOAD.
+	PreloadedLibrary []byte
+	// RecordsInput fills Summary.Input.
+	RecordsInput bool
+	// Rerun is nil for the baseline, the run on the user's files.
+	Rerun *Rerun
+}
+
+// Rerun describes a run in a sandbox.Replica.
+type Rerun struct {
+	Plan
+	Baseline []Step
+	// Journal is undone before the program starts.
+	Journal
+	// Devices holds the device that each private directory has outside the sandbox.
+	Devices map[string]uint64
+	// HoldTime is the shortest hold beside a task that may continue by itself. No hold continues after Deadline.
+	HoldTime time.Duration
+	Deadline time.Time
+}
+
+// Plan selects the holds of a rerun. At most one call is held at a time, so a hold is a test of that call alone.
+type Plan struct {
+	// StepIndexes are sorted indexes of Rerun.Baseline.
+	StepIndexes []int
+	// OvertakeLimit, unless 0, ends a hold after that many calls of other tasks.
+	OvertakeLimit int
+}
+
+// Step is a call that can change a traced directory or prints, whatever its result.
+type Step struct {
+	// Task is the caller's path in the tree of clones, which is equal in all runs of a deterministic program.
+	Task string
+	Op   trace.Op
+	// Path is the absolute path of the operand.
+	Path string
+	// Time is that of the return, since the program's start.
+	Time         time.Duration
+	HasSucceeded bool
+	// OutputLength is the number of bytes that a mark has printed.
+	OutputLength int64
+	// HasPeers is whether a task other than the caller's ancestor processes existed. IsAwaited is whether none did, and
+	// each ancestor was blocked without a timeout on a child or a pipe.
+	HasPeers, IsAwaited bool
+}
+
+// Hold is the result of holding the call of one baseline step.
+type Hold struct {
+	StepIndex int
+	// OvertakeCount counts the baseline steps that other tasks have made meanwhile.
+	OvertakeCount int
+	// IsAwaited is Step.IsAwaited at the end of a hold that no call has overtaken.
+	IsAwaited bool
+}
+
+// FileKey identifies an inode of the kernel. A new file can have the key of a deleted one.
+type FileKey struct{ Device, Inode uint64 }
+
+// RecordKind says what a Record stands for.
+type RecordKind uint8
+
+// The kinds of records.
+const (
+	// EventRecord has a disk call or a mark.
+	EventRecord RecordKind = iota
+	// InitialRecord gives the File at the Path of an initial file.
+	InitialRecord
+	// AnonymousRecord is the creation of File by O_TMPFILE.
+	AnonymousRecord
+	// CloseRecord is the close of a descriptor of File, and ExitRecord the end of a process.
+	CloseRecord
+	ExitRecord
+	// RankOutputRecord is a mark that an MPI rank has written to its launcher, and LauncherOutputRecord one that a
+	// launcher has printed.
+	RankOutputRecord
+	LauncherOutputRecord
+)
+
+// Record is one entry of the log.
+type Record struct {
+	Kind RecordKind
+	// Event has no Path if the call addresses File. Its Process is a server, and its ConcurrentCount counts records.
+	Event trace.Event
+	// File is the inode that the call creates, changes or syncs.
+	File FileKey
+	// Task and Process are the Step.Task of the caller and of its first thread.
+	Task, Process     string
+	CallName, Program string
+	// Stack starts with the innermost frame.
+	Stack []Frame
+}
+
+// Frame is a call in an ELF file. Address is inside the calling instruction.
+type Frame struct {
+	Module, Symbol string
+	Address        uint64
+}
+
+// Summary is what a run returns besides its records.
+type Summary struct {
+	Steps []Step
+	// Holds omits those that Rerun.Deadline has cut short.
+	Holds []Hold
+	// Input is what the program has read from its standard input.
+	Input []byte
+	Journal
+	// Error, unless empty, describes the failure of the program or its first call that is not modelled.
+	Error string
+}
+
+// Log is the result of a run.
+type Log struct {
+	Summary
+	Records []Record
+}
+
+// WriteRequest prepares the empty directory for a run.
+func WriteRequest(directory string, request Request) error {
+	return writeValue(filepath.Join(directory, requestName), request)
+}
+
+func writeValue(filePath string, value any) error {
+	file, err := os.Create(filePath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(gob.NewEncoder(file).Encode(value), file.Close())
+}
+
+func readValues[Value any](filePath string, handleValue func(Value)) error {
+	file, err := os.Open(filePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for decoder := gob.NewDecoder(bufio.NewReader(file)); ; {
+		var value Value
+		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		handleValue(value)
+	}
+}
+
+// ReadLog returns the log of the finished run in directory. internData replaces the data of each record.
+func ReadLog(directory string, internData func([]byte) []byte) (*Log, error) {
+	log := &Log{}
+	return log, errors.Join(
+		readValues(filepath.Join(directory, summaryName), func(summary Summary) { log.Summary = summary }),
+		readValues(filepath.Join(directory, recordsName), func(record Record) {
+			record.Event.Data = internData(record.Event.Data)
+			log.Records = append(log.Records, record)
+		}))
+}

@@ -1,0 +1,188 @@
+package capture
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// currentPosition is the offset of a transfer at the file position.
+const currentPosition = -1
+
+// readBuffers returns the first length bytes of the buffer or the I/O vector in the second argument.
+func (c *call) readBuffers(length int64) []byte {
+	if !strings.Contains(c.name, "v") {
+		return c.readMemory(c.getArgument(1), int(length))
+	}
+	var data []byte
+	for index := uint64(0); index < min(c.getArgument(2), maxVectorLength) && int64(len(data)) < length; index++ {
+		address := c.getArgument(1) + index*unix.SizeofIovec
+		partLength := min(c.readWord(address+8), uint64(length)-uint64(len(data)))
+		data = append(data, c.readMemory(c.readWord(address), int(partLength))...)
+	}
+	return data
+}
+
+// maxVectorLength is UIO_MAXIOV.
+const maxVectorLength = 1024
+
+func decodeRead(c *call) {
+	if readStatus(ptrace.GetDescriptorPath(c.task.id, int32(c.getArgument(0)))).getKey() == c.input {
+		c.handleResult = func(length int64) { c.summary.Input = append(c.summary.Input, c.readBuffers(length)...) }
+	}
+}
+
+func decodeWrite(offsetIndex, flagsIndex int) func(*call) {
+	return func(c *call) {
+		offset := int64(currentPosition)
+		if offsetIndex != noArgument {
+			offset = int64(c.getArgument(offsetIndex))
+		}
+		c.declareWrite(c.getArgument(0), offset, c.getArgument(flagsIndex), c.readBuffers)
+	}
+}
+
+// declareWrite handles any call that writes to descriptor. flags are those of pwritev2.
+func (c *call) declareWrite(descriptor uint64, offset int64, flags uint64, readData func(length int64) []byte) {
+	target := c.findDescriptor(descriptor)
+	if !target.isTraced() {
+		c.declareOutput(target, readData)
+		return
+	}
+	position, statusFlags, err := ptrace.ReadDescription(c.task.id, int32(descriptor))
+	if err != nil {
+		return // Another thread has closed the descriptor.
+	}
+	// On Linux, O_APPEND overrides the offset of pwrite too.
+	if statusFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0 || flags&unix.RWF_APPEND != 0 {
+		offset = target.Size
+	} else if offset == currentPosition {
+		offset = position
+	}
+	lastOp := trace.Write
+	if statusFlags&unix.O_SYNC == unix.O_SYNC || flags&unix.RWF_SYNC != 0 {
+		lastOp = trace.Fsync
+	} else if statusFlags&unix.O_DSYNC != 0 || flags&unix.RWF_DSYNC != 0 {
+		lastOp = trace.Fdatasync
+	}
+	c.declareStep(lastOp, target, func(length int64) {
+		if length == 0 {
+			return
+		}
+		c.addFileEvent(target, trace.Event{Op: trace.Write, Offset: offset, Data: readData(length)})
+		if lastOp.IsSync() {
+			c.addFileEvent(target, trace.Event{Op: lastOp, Offset: offset, Length: length})
+		}
+	})
+}
+
+// readOffset returns the offset that an argument points to, or currentPosition for a null pointer.
+func (c *call) readOffset(index int) int64 {
+	if c.getArgument(index) == 0 {
+		return currentPosition
+	}
+	return int64(c.readWord(c.getArgument(index)))
+}
+
+// decodeCopy returns the decoder of a call that copies between two descriptors. Its parameters are argument indexes.
+func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOffsetIndex int) func(*call) {
+	return func(c *call) {
+		descriptor, offset := int32(c.getArgument(sourceIndex)), c.readOffset(sourceOffsetIndex)
+		sourcePath := ptrace.GetDescriptorPath(c.task.id, descriptor)
+		if offset == currentPosition {
+			offset, _, _ = ptrace.ReadDescription(c.task.id, descriptor) // The task's call fails likewise.
+		}
+		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, func(length int64) []byte {
+			data := make([]byte, length)
+			source, err := os.Open(sourcePath)
+			if err == nil {
+				defer source.Close()
+				_, err = source.ReadAt(data, offset)
+			}
+			if err != nil {
+				c.rejectCall("read the copied data: %v", err)
+			}
+			return data
+		})
+		// The data of a stream cannot be read twice. EINVAL makes the program fall back to read and write.
+		source := readStatus(sourcePath)
+		if source.getType() != unix.S_IFREG && (c.handleResult != nil || c.RecordsInput && source.getKey() == c.input) {
+			c.step, c.handleResult = Step{}, nil
+			c.denyCall(unix.EINVAL)
+		}
+	}
+}
+
+// declareFileEvent makes c a step that records event, if target is traced.
+func (c *call) declareFileEvent(target operand, event trace.Event) {
+	if target.isTraced() {
+		c.declareStep(event.Op, target, func(int64) { c.addFileEvent(target, event) })
+	}
+}
+
+func decodeTruncate(a argument) func(*call) {
+	return func(c *call) {
+		target := c.findOperand(a)
+		c.prepareInodeChange(target)
+		c.declareFileEvent(target, trace.Event{Op: trace.Truncate, Offset: int64(c.getArgument(1))})
+	}
+}
+
+// decodeFallocate handles fallocate, whose only visible effect is on the size.
+func decodeFallocate(c *call) {
+	target, end := c.findOperand(firstDescriptor), int64(c.getArgument(2)+c.getArgument(3))
+	switch mode := uint32(c.getArgument(1)); {
+	case mode&unix.FALLOC_FL_PUNCH_HOLE != 0:
+		c.rejectChange("FALLOC_FL_PUNCH_HOLE", target)
+	case mode&^unix.FALLOC_FL_KEEP_SIZE != 0:
+		c.rejectChange(fmt.Sprintf("the mode %#x", mode), target)
+	case mode == 0 && end > target.Size:
+		c.declareFileEvent(target, trace.Event{Op: trace.Truncate, Offset: end})
+	case mode == 0 && target.isTraced():
+		c.declareStep(trace.Truncate, target, nil)
+	}
+}
+
+func decodeSetxattr(a argument) func(*call) {
+	return func(c *call) {
+		target, name := c.findOperand(a), c.readString(1)
+		if c.prepareInodeChange(target); IsUserAttribute(name) {
+			data := c.readMemory(c.getArgument(2), int(min(c.getArgument(3), disk.MaxAttributeLength)))
+			c.declareFileEvent(target, trace.Event{Op: trace.Setxattr, Name: name, Data: data})
+		}
+	}
+}
+
+// decodeUnmodelledAttribute returns the decoder of a call that removes an attribute, or sets it through a structure.
+func decodeUnmodelledAttribute(a argument, nameIndex int) func(*call) {
+	return func(c *call) {
+		target := c.findOperand(a)
+		if c.prepareInodeChange(target); IsUserAttribute(c.readString(nameIndex)) {
+			c.rejectChange("this change of an extended attribute", target)
+		}
+	}
+}
+
+func decodeIoctl(c *call) {
+	if request := uint32(c.getArgument(1)); request == unix.FICLONE || request == unix.FICLONERANGE {
+		c.rejectChange("cloning extents (FICLONE)", c.findOperand(firstDescriptor))
+	}
+}
+
+func decodeAsynchronousIO(c *call) {
+	c.handleResult = func(int64) { c.rejectCall("asynchronous I/O is not modelled; configure the program to use write") }
+}
+
+func decodeClose(descriptorIndex int) func(*call) {
+	return func(c *call) {
+		if target := c.findDescriptor(c.getArgument(descriptorIndex)); target.isTraced() {
+			c.addRecord(CloseRecord, target.getKey(), trace.Event{})
+		}
+	}
+}

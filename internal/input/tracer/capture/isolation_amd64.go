@@ -1,0 +1,110 @@
+package capture
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Outside the traced directories, the baseline journals each change. A rerun has private copies of the directories in
+// that journal, and all its other mounts are read-only.
+
+// isReadOnly reports whether absolutePath is on a read-only mount.
+func isReadOnly(absolutePath string) bool {
+	var status unix.Statfs_t
+	return path.IsAbs(absolutePath) && unix.Statfs(absolutePath, &status) == nil && status.Flags&unix.ST_RDONLY != 0
+}
+
+// admitChange reports whether the journal must note a change at or below the existing path changedPath. In a rerun it
+// rejects a change that only the sandbox makes fail, because no real execution would continue from that failure.
+func (c *call) admitChange(changedPath string) bool {
+	if !path.IsAbs(changedPath) || strings.HasPrefix(changedPath, "/proc/") || c.FindRoot(changedPath).Server != Untraced {
+		return false
+	}
+	if c.Rerun != nil {
+		if isReadOnly(changedPath) && !c.Rerun.UnwritablePaths[changedPath] {
+			c.rejectCall("the sandbox has no private copy of %s", changedPath)
+		}
+		return false
+	}
+	// The owner of a file without write permission can still change its mode.
+	err := unix.Access(changedPath, unix.W_OK)
+	if err == nil || errors.Is(err, unix.EACCES) && int(readLinkStatus(changedPath).Uid) == os.Geteuid() {
+		return true
+	}
+	c.summary.UnwritablePaths[changedPath] = true
+	return false
+}
+
+// prepareEntryChange precedes a call that can create, remove or replace the name of target.
+func (c *call) prepareEntryChange(target operand) {
+	if c.admitChange(path.Dir(target.absolutePath)) {
+		c.journal.savePath(target.absolutePath)
+	}
+}
+
+// prepareCreation precedes a call that fails if target exists.
+func (c *call) prepareCreation(target operand) {
+	if target.getType() == 0 {
+		c.prepareEntryChange(target)
+	}
+}
+
+// prepareInodeChange precedes a call that can change the content or the metadata of target.
+// A rerun gets the final metadata of a directory, whose preimage would need all its files.
+func (c *call) prepareInodeChange(target operand) {
+	switch fileType := target.getType(); {
+	case fileType == unix.S_IFDIR && c.admitChange(target.absolutePath):
+		c.summary.ChangedDirectories[target.absolutePath] = true
+	case (fileType == unix.S_IFREG || fileType == unix.S_IFIFO) && target.Nlink > 0 && c.admitChange(target.absolutePath):
+		preimageCount := len(c.journal.Preimages)
+		if c.journal.savePath(target.absolutePath); len(c.journal.Preimages) > preimageCount && target.Nlink > 1 {
+			c.journal.JournalError = "it changes " + target.absolutePath + ", whose other hard links are not known"
+		}
+	}
+}
+
+// decodeMetadataChange returns the decoder of a call that changes only what no image has.
+func decodeMetadataChange(a argument) func(*call) {
+	return func(c *call) { c.prepareInodeChange(c.findOperand(a)) }
+}
+
+// readSocketPath returns the path in a socket address, or "" if it has none.
+func (c *call) readSocketPath(address, length uint64) string {
+	const familySize = 2
+	data := c.readMemory(address, int(min(uint32(length), unix.SizeofSockaddrUnix)))
+	if len(data) < familySize || binary.NativeEndian.Uint16(data) != unix.AF_UNIX {
+		return ""
+	}
+	return unix.ByteSliceToString(data[familySize:])
+}
+
+// denyOuterSocket keeps a rerun from the Unix sockets of the machine, which a network namespace does not hide.
+func (c *call) denyOuterSocket(address, length uint64) {
+	socketPath := c.readSocketPath(address, length)
+	if socketPath != "" && isReadOnly(c.resolvePath(unix.AT_FDCWD, socketPath, true).absolutePath) {
+		c.denyCall(unix.ECONNREFUSED)
+	}
+}
+
+// decodeDestination returns the decoder of a call with a socket address, which its length follows.
+func decodeDestination(addressIndex int) func(*call) {
+	return func(c *call) { c.denyOuterSocket(c.getArgument(addressIndex), c.getArgument(addressIndex+1)) }
+}
+
+// decodeMessages handles sendmsg and sendmmsg. Each header starts with a socket address and its length.
+func decodeMessages(c *call) {
+	const headerSize = unix.SizeofMsghdr + 8
+	messageCount := uint64(1)
+	if c.name == "sendmmsg" {
+		messageCount = min(c.getArgument(2), maxVectorLength)
+	}
+	for index := range messageCount {
+		header := c.getArgument(1) + index*headerSize
+		c.denyOuterSocket(c.readWord(header), c.readWord(header+8))
+	}
+}

@@ -1,0 +1,112 @@
+package capture
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+const (
+	// launcherArgument is the counterpart of TracerArgument for the process that executes the program.
+	launcherArgument = "crashcut-capture-launch"
+	// attachmentDescriptor is a pipe in the launcher with further variables. It ends when the tracer has attached.
+	attachmentDescriptor = 3
+)
+
+// init takes over a tracer or a launcher, in test binaries too.
+func init() {
+	if len(os.Args) != 3 || os.Args[1] != TracerArgument && os.Args[1] != launcherArgument {
+		return
+	}
+	runtime.LockOSThread() // ptrace requests and the seccomp filter are bound to one thread.
+	var request Request
+	err := readValues(filepath.Join(os.Args[2], requestName), func(value Request) { request = value })
+	if err == nil && os.Args[1] == launcherArgument {
+		err = executeProgram(request)
+	} else if err == nil {
+		err = runTracer(request, os.Args[2])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "crashcut:", err)
+		syscall.Exit(sandbox.ExitAborted)
+	}
+	syscall.Exit(0)
+}
+
+// startLauncher returns the ID of a traced launcher. Unlike PTRACE_TRACEME, PTRACE_SEIZE keeps job control working.
+func startLauncher(request Request, directory string) (int, error) {
+	variables, err := installLibrary(request)
+	if err != nil {
+		return 0, err
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	defer writer.Close()
+	arguments := []string{sandbox.OwnProgramPath, launcherArgument, directory}
+	id, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{Files: []uintptr{0, 1, 2, reader.Fd()}})
+	if err != nil {
+		return 0, err
+	}
+	// The other threads of the launcher's Go runtime stay untraced.
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(id), 0, ptrace.BasicOptions, 0, 0)
+	if errno != 0 {
+		return 0, errors.Join(fmt.Errorf("tracing needs ptrace: %w", errno), unix.Kill(id, unix.SIGKILL))
+	}
+	_, err = writer.WriteString(strings.Join(variables, "\x00"))
+	return id, err
+}
+
+// installLibrary returns the variables that load request.PreloadedLibrary. They name a file in this process's memory,
+// which loads whatever the name and the mount options of TMPDIR.
+func installLibrary(request Request) ([]string, error) {
+	if len(request.PreloadedLibrary) == 0 {
+		return nil, nil
+	}
+	descriptor, err := unix.MemfdCreate("crashcut-library", unix.MFD_CLOEXEC)
+	if err == nil {
+		_, err = unix.Write(descriptor, request.PreloadedLibrary)
+	}
+	values := map[string]string{}
+	for _, variable := range request.Environment {
+		name, value, _ := strings.Cut(variable, "=")
+		values[name] = value
+	}
+	return []string{
+		fmt.Sprintf("LD_PRELOAD=%s:/proc/%d/fd/%d", values["LD_PRELOAD"], os.Getpid(), descriptor),
+		"ASAN_OPTIONS=verify_asan_link_order=0:" + values["ASAN_OPTIONS"],
+	}, err
+}
+
+// executeProgram is the body of the launcher. The program then stops at each call of listCallTypes.
+func executeProgram(request Request) error {
+	attachment := os.NewFile(attachmentDescriptor, "attachment")
+	variables, err := io.ReadAll(attachment)
+	program := exec.Cmd{Env: append(request.Environment, strings.Split(string(variables), "\x00")...)}
+	if err := errors.Join(err, attachment.Close(), os.Chdir(request.WorkingDirectory)); err != nil {
+		return err
+	}
+	var numbers []uint32
+	for number := range listCallTypes(request) {
+		numbers = append(numbers, uint32(number))
+	}
+	const lastNativeNumber, action = x32CallBit - 1, unix.SECCOMP_RET_TRACE
+	if err := sandbox.FilterSystemCalls(numbers, lastNativeNumber, action, action|ptrace.ForeignABIMessage); err != nil {
+		return err
+	}
+	err = syscall.Exec(request.ProgramPath, request.Arguments, program.Environ())
+	return fmt.Errorf("execute %s: %w", request.ProgramPath, err)
+}

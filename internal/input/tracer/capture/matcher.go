@@ -1,0 +1,113 @@
+package capture
+
+import (
+	"time"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// stepKey is a part of a Step. An empty field matches any value.
+type stepKey struct {
+	op         trace.Op
+	task, path string
+}
+
+// listKeys returns the keys of s, the most specific first. A thread pool changes the task of a call between runs, and
+// a random name its path.
+func (s Step) listKeys() []stepKey {
+	return []stepKey{{s.Op, s.Task, s.Path}, {s.Op, "", s.Path}, {s.Op, s.Task, ""}, {s.Op, "", ""}}
+}
+
+// matcher pairs each call of a rerun with at most one step of the baseline.
+type matcher struct {
+	baseline  []Step
+	isMatched []bool
+	// queues and taskQueues hold ascending indexes of baseline. They may still hold matched ones.
+	queues     map[stepKey][]int
+	taskQueues map[string][]int
+	// hasPath holds the paths of baseline.
+	hasPath map[string]bool
+	// outputEnds holds, for each step, the number of bytes that its task has then printed.
+	outputEnds []int64
+}
+
+func newMatcher(baseline []Step) *matcher {
+	m := &matcher{
+		baseline: baseline, isMatched: make([]bool, len(baseline)),
+		queues: map[stepKey][]int{}, taskQueues: map[string][]int{}, hasPath: map[string]bool{},
+	}
+	outputLengths := map[string]int64{}
+	for index, step := range baseline {
+		outputLengths[step.Task] += step.OutputLength
+		m.outputEnds = append(m.outputEnds, outputLengths[step.Task])
+		m.taskQueues[step.Task], m.hasPath[step.Path] = append(m.taskQueues[step.Task], index), true
+		for _, key := range step.listKeys() {
+			m.queues[key] = append(m.queues[key], index)
+		}
+	}
+	return m
+}
+
+func (m *matcher) trimQueue(queue []int) []int {
+	for len(queue) > 0 && m.isMatched[queue[0]] {
+		queue = queue[1:]
+	}
+	return queue
+}
+
+// matchStep returns the index of the baseline step that step repeats, or trace.None. A path that the baseline has too
+// is not random, so it matches no other.
+func (m *matcher) matchStep(step Step) int {
+	for _, key := range step.listKeys() {
+		m.queues[key] = m.trimQueue(m.queues[key])
+		if queue := m.queues[key]; len(queue) > 0 && (key.path != "" || !m.hasPath[step.Path]) {
+			m.isMatched[queue[0]] = true
+			return queue[0]
+		}
+	}
+	return trace.None
+}
+
+// matchOutput matches the marks within the first outputLength bytes of task, and returns the index of its next mark, or
+// trace.None. The number of marks depends on buffers and timing, so they are matched by their position in the output.
+func (m *matcher) matchOutput(task string, outputLength int64) int {
+	key := stepKey{op: trace.Mark, task: task}
+	for ; len(m.queues[key]) > 0; m.queues[key] = m.queues[key][1:] {
+		index := m.queues[key][0]
+		if m.outputEnds[index] > outputLength {
+			return index
+		}
+		m.isMatched[index] = true
+	}
+	return trace.None
+}
+
+// measureGaps describes the next step of each other task after baseline[heldIndex]. longestGap is the longest time
+// until one of them, and adjacentGap that until one which precedes the next change of the held task.
+// hasRemainingSteps is false if the other tasks have made all their steps.
+func (m *matcher) measureGaps(heldIndex int) (longestGap, adjacentGap time.Duration, hasRemainingSteps bool) {
+	held, ownNextIndex := m.baseline[heldIndex], len(m.baseline)
+	for _, index := range m.taskQueues[held.Task] {
+		if index > heldIndex && m.baseline[index].Op != trace.Mark {
+			ownNextIndex = index
+			break
+		}
+	}
+	for task, queue := range m.taskQueues {
+		m.taskQueues[task] = m.trimQueue(queue)
+		if task == held.Task {
+			continue
+		}
+		for _, index := range m.taskQueues[task] {
+			if hasRemainingSteps = true; m.isMatched[index] || index < heldIndex {
+				continue
+			}
+			gap := m.baseline[index].Time - held.Time
+			if longestGap = max(longestGap, gap); index < ownNextIndex {
+				adjacentGap = max(adjacentGap, gap)
+			}
+			break
+		}
+	}
+	return longestGap, adjacentGap, hasRemainingSteps
+}

@@ -1,0 +1,134 @@
+package capture
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+)
+
+// addNameEvent records an event that changes the name of target. Its File is the inode that has the name afterwards.
+func (c *call) addNameEvent(target operand, event trace.Event) {
+	event.Process, event.Path = target.Server, target.Path
+	c.addRecord(EventRecord, readLinkStatus(target.absolutePath).getKey(), event)
+}
+
+// declareNameEvent makes c a step that records event, if target is traced.
+func (c *call) declareNameEvent(target operand, event trace.Event) {
+	if target.isTraced() {
+		c.declareStep(event.Op, target, func(int64) { c.addNameEvent(target, event) })
+	}
+}
+
+func (c *call) getOpenFlags(a argument) uint64 {
+	switch flags := c.getArgument(a.pathIndex + 1); c.name {
+	case "creat":
+		return unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC
+	case "openat2":
+		return c.readWord(flags)
+	default:
+		return flags
+	}
+}
+
+func decodeOpen(a argument) func(*call) {
+	return func(c *call) {
+		flags := c.getOpenFlags(a)
+		canChange := flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
+		if flags&unix.O_PATH != 0 || !canChange && c.Rerun == nil {
+			return
+		}
+		switch target := c.findOperand(a); {
+		case c.Rerun != nil && target.getType() == unix.S_IFIFO && isReadOnly(target.absolutePath):
+			c.rejectCall("the FIFO %s is outside the sandbox", target.absolutePath)
+			c.denyCall(unix.EACCES)
+		case !canChange:
+		case !target.isTraced() && target.getType() == 0 && flags&unix.O_CREAT != 0:
+			c.prepareEntryChange(target)
+		case !target.isTraced():
+			c.prepareInodeChange(target)
+		case flags&unix.O_TMPFILE == unix.O_TMPFILE:
+			c.handleResult = func(descriptor int64) {
+				c.addRecord(AnonymousRecord, c.findDescriptor(uint64(descriptor)).getKey(), trace.Event{})
+			}
+		case flags&(unix.O_CREAT|unix.O_TRUNC) != 0:
+			c.declareStep(trace.Create, target, func(int64) {
+				if target.getType() == 0 {
+					c.addNameEvent(target, trace.Event{Op: trace.Create})
+				} else if flags&unix.O_TRUNC != 0 && target.Size > 0 {
+					c.addFileEvent(target, trace.Event{Op: trace.Truncate})
+				}
+			})
+		}
+	}
+}
+
+// decodeCreation returns the decoder of mkdir or symlink.
+func decodeCreation(op trace.Op, a argument) func(*call) {
+	return func(c *call) {
+		target, event := c.findOperand(a), trace.Event{Op: op}
+		if op == trace.Symlink {
+			event.Name = c.readString(0)
+		}
+		c.prepareCreation(target)
+		c.declareNameEvent(target, event)
+	}
+}
+
+// decodeRemoval returns the decoder of unlink or rmdir. The type of the file tells which of them can succeed.
+func decodeRemoval(a argument) func(*call) {
+	return func(c *call) {
+		target, op := c.findOperand(a), trace.Unlink
+		var entries []os.DirEntry
+		if target.getType() == unix.S_IFDIR {
+			op = trace.Rmdir
+			entries, _ = os.ReadDir(target.absolutePath) // The journal reports an unreadable directory.
+		}
+		if len(entries) == 0 && target.getType() != 0 {
+			c.prepareEntryChange(target)
+		}
+		c.declareNameEvent(target, trace.Event{Op: op})
+	}
+}
+
+// decodeNewName returns the decoder of link or rename.
+func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, flagsIndex int) func(*call) {
+	return func(c *call) {
+		flags, a := c.getArgument(flagsIndex), sourceArgument
+		a.followsLastLink = op == trace.Link && flags&unix.AT_SYMLINK_FOLLOW != 0
+		switch source, destination := c.findOperand(a), c.findOperand(destinationArgument); {
+		case !source.isTraced() && !destination.isTraced():
+			c.prepareEntryChange(source)
+			c.prepareEntryChange(destination)
+		case source.Server != destination.Server:
+			c.handleResult = func(int64) {
+				const format = "%s and %s are not on one server; trace a directory that holds both, or exclude both"
+				c.rejectCall(format, source.absolutePath, destination.absolutePath)
+			}
+		case op == trace.Rename && flags&unix.RENAME_EXCHANGE != 0:
+			c.rejectChange("RENAME_EXCHANGE", source)
+		case op == trace.Rename && flags&unix.RENAME_WHITEOUT != 0:
+			c.rejectChange("RENAME_WHITEOUT", source)
+		case op == trace.Link && source.getType() != 0 && source.Nlink == 0:
+			c.rejectChange("naming a file from O_TMPFILE", destination)
+		default:
+			c.declareNameEvent(source, trace.Event{Op: op, NewPath: destination.Path})
+		}
+	}
+}
+
+func (c *call) createSpecialFile(target operand) {
+	c.prepareCreation(target)
+	c.rejectChange("creating a special file", target)
+}
+
+func decodeMknod(a argument) func(*call) {
+	return func(c *call) { c.createSpecialFile(c.findOperand(a)) }
+}
+
+func decodeBind(c *call) {
+	if socketPath := c.readSocketPath(c.getArgument(1), c.getArgument(2)); socketPath != "" {
+		c.createSpecialFile(c.resolvePath(unix.AT_FDCWD, socketPath, false))
+	}
+}

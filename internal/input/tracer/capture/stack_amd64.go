@@ -1,0 +1,104 @@
+package capture
+
+import (
+	"cmp"
+	"debug/elf"
+	"slices"
+
+	"github.com/go-delve/delve/pkg/dwarf/frame"
+	"github.com/prometheus/procfs"
+)
+
+// module holds the unwind tables of an ELF file. They are empty if the file cannot be read, which ends a stack there.
+type module struct {
+	segments []*elf.Prog
+	entries  frame.FrameDescriptionEntries
+	// functions are sorted by their addresses.
+	functions []elf.Symbol
+}
+
+func readModule(filePath string) *module {
+	file, err := elf.Open(filePath)
+	if err != nil {
+		return &module{}
+	}
+	defer file.Close()
+	m := &module{segments: file.Progs}
+	for _, name := range []string{".eh_frame", ".debug_frame"} {
+		if section := file.Section(name); section != nil {
+			data, _ := section.Data()
+			entries, _ := frame.Parse(data, file.ByteOrder, 0, 8, section.Addr)
+			m.entries = m.entries.Append(entries)
+		}
+	}
+	symbols, _ := file.Symbols()
+	dynamicSymbols, _ := file.DynamicSymbols()
+	m.functions = slices.DeleteFunc(append(dynamicSymbols, symbols...), func(symbol elf.Symbol) bool {
+		return elf.ST_TYPE(symbol.Info) != elf.STT_FUNC || symbol.Size == 0
+	})
+	slices.SortStableFunc(m.functions, func(a, b elf.Symbol) int { return cmp.Compare(a.Value, b.Value) })
+	return m
+}
+
+// getAddress returns the address in the module of a file offset, or 0.
+func (m *module) getAddress(offset uint64) uint64 {
+	for _, segment := range m.segments {
+		if segment.Type == elf.PT_LOAD && offset-segment.Off < segment.Filesz {
+			return offset - segment.Off + segment.Vaddr
+		}
+	}
+	return 0
+}
+
+// findSymbol returns the name of the function at address, or "".
+func (m *module) findSymbol(address uint64) string {
+	index, _ := slices.BinarySearchFunc(m.functions, address, func(symbol elf.Symbol, address uint64) int {
+		return cmp.Compare(symbol.Value+symbol.Size-1, address)
+	})
+	if index == len(m.functions) || m.functions[index].Value > address {
+		return ""
+	}
+	return m.functions[index].Name
+}
+
+// unwindStack returns the frames of the caller, as far as the call frame information of their modules leads.
+func (c *call) unwindStack() (stack []Frame) {
+	// The numbers of DWARF. Compilers compute the frame address from one of the first three registers.
+	const baseRegister, framePointer, stackPointer, returnAddress, maxDepth = 3, 6, 7, 16, 256
+	registers := map[uint64]uint64{
+		baseRegister: c.registers.Rbx, framePointer: c.registers.Rbp,
+		stackPointer: c.registers.Rsp, returnAddress: c.registers.Rip,
+	}
+	for mappings := c.listMappings(); len(stack) < maxDepth; {
+		pointer := uintptr(registers[returnAddress] - 1) // A return address follows its call.
+		index := slices.IndexFunc(mappings, func(m *procfs.ProcMap) bool {
+			return m.StartAddr <= pointer && pointer < m.EndAddr
+		})
+		if index < 0 {
+			break
+		}
+		filePath := mappings[index].Pathname
+		if c.modules[filePath] == nil {
+			c.modules[filePath] = readModule(filePath)
+		}
+		m := c.modules[filePath]
+		address := m.getAddress(uint64(pointer-mappings[index].StartAddr) + uint64(mappings[index].Offset))
+		stack = append(stack, Frame{filePath, m.findSymbol(address), address})
+		entry, err := m.entries.FDEForPC(address)
+		if err != nil {
+			break
+		}
+		rules, err := entry.EstablishFrame(address)
+		if err != nil || rules.CFA.Rule != frame.RuleCFA || rules.Regs[returnAddress].Rule != frame.RuleOffset {
+			break
+		}
+		frameAddress := registers[rules.CFA.Reg] + uint64(rules.CFA.Offset)
+		for number := range registers {
+			if rule := rules.Regs[number]; rule.Rule == frame.RuleOffset {
+				registers[number] = c.readWord(frameAddress + uint64(rule.Offset))
+			}
+		}
+		registers[stackPointer] = frameAddress
+	}
+	return stack
+}

@@ -1,0 +1,143 @@
+package tracer
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// racingJobs makes any script concurrent, so that it has a rerun.
+const racingJobs = "; mkdir a/x & sleep 0.1; mkdir b/y; wait"
+
+func TestLineOvertakesAHeldSyncBehindAnyFilter(t *testing.T) {
+	t.Parallel()
+	testutil.RequirePrograms(t, "cc")
+	const reader = `import sys, threading, time
+threading.Thread(target=time.sleep, args=[3600], daemon=True).start()
+for line in sys.stdin: time.sleep(0.3); print(line, flush=True)`
+	for _, pipeline := range []string{
+		// These read late.
+		`{ sleep 0.3; while read line; do echo "job $line"; done; }`, `cat | { sleep 0.3; sed -n '1d;s/e$/e!/p'; }`,
+		fmt.Sprintf("%s -BS -c '%s'", getPythonCommand(t, "")[0], reader),
+		// These buffer their output.
+		`tr -d '\r' | tee log`, `tr -s ' ' | cat`, `sed /debug/d | tee log`, `grep -v debug | sed s/^/job:/ | cat | cat`,
+		`sed -n 's/e$/e!/p' | cat`,
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			options := prepareOptions(t, "", "sh", "-c", "{ echo debug; echo before; sync a >/dev/null; echo late; } | "+pipeline)
+			hasEarlyLine := false
+			for _, execution := range recordExecutions(t, options) {
+				earlier, later, _ := strings.Cut(describeEvents(execution), "fsync")
+				if hasEarlyLine = hasEarlyLine || strings.Contains(earlier, "before"); !strings.Contains(later, "late") {
+					t.Errorf("%q prints its last line before the fsync: %q", pipeline, earlier)
+				}
+			}
+			if !hasEarlyLine {
+				t.Errorf("%q has no execution with the fsync between the two lines", pipeline)
+			}
+		})
+	}
+}
+
+func TestForwardedLinesBelongToTheirRanks(t *testing.T) {
+	t.Parallel()
+	// The launcher prints the lines of its rank with a tag, and only after the rank's end.
+	const launcher = `for line in $(sh -c 'echo first; mkdir a/x; echo second'); do printf '[0] '; echo $line; done; echo end`
+	recorded := testutil.RequireValue(recordCommand(t, "ln -s /bin/sh mpiexec", []string{"./mpiexec", "-c", launcher}))(t)
+	if actual, expected := describeEvents(recorded), "mark [0] first; mkdir /x; mark [0] second; mark end"; actual != expected {
+		t.Errorf("events %q, expected %q", actual, expected)
+	}
+}
+
+func TestRerunStartsFromTheInitialFilesAndLeavesThoseOfTheUser(t *testing.T) {
+	t.Parallel()
+	otherPath := filepath.Join(t.TempDir(), "count")
+	const script = `read -r input; echo $input $(cat log tree/leaf removed); echo run >>log; echo run >>"$0"
+		echo run >>a/excluded; echo new >tree/leaf; mv tree moved; rm removed; mkdir created` + racingJobs
+	const setup = "echo 1 >log; mkdir tree; echo 2 >tree/leaf; echo 3 >removed"
+	options := prepareOptions(t, setup, "sh", "-ec", script, otherPath)
+	options.Stdin, options.Exclusions = strings.NewReader("0\n"), []string{"excluded"}
+	executions := recordExecutions(t, options)
+	isWrong := func(execution *trace.Trace) bool {
+		return !strings.HasPrefix(describeEvents(execution), "mark 0 1 2 3;")
+	}
+	if len(executions) < 2 || slices.ContainsFunc(executions, isWrong) {
+		t.Errorf("%d executions, expected at least 2 that all print the initial contents", len(executions))
+	}
+	directory := options.WorkingDirectory
+	for filePath, expected := range map[string]string{
+		otherPath: "run\n", directory + "/log": "1\nrun\n", directory + "/a/excluded": "run\n",
+		directory + "/moved/leaf": "new\n",
+	} {
+		if content, err := os.ReadFile(filePath); string(content) != expected {
+			t.Errorf("%s has %q (%v), expected %q", filePath, content, err, expected)
+		}
+	}
+}
+
+func requireCoverage(t *testing.T, options Options, expectedParts ...string) {
+	t.Helper()
+	executions := testutil.RequireValue(Record(t.Context(), options))(t)
+	for _, expected := range expectedParts {
+		if actual := fmt.Sprint(executions[0].Execution.Coverage); !strings.Contains(actual, expected) {
+			t.Errorf("%q has the coverage %s, expected %q", options.Command, actual, expected)
+		}
+	}
+}
+
+func TestRerunReachesNoServerOfTheUser(t *testing.T) {
+	t.Parallel()
+	socketDirectory := testutil.RequireValue(os.MkdirTemp("", "socket"))(t) // The path of a socket must be short.
+	defer os.RemoveAll(socketDirectory)
+	for network, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": socketDirectory + "/socket"} {
+		listener := testutil.RequireValue(net.Listen(network, address))(t)
+		var connectionCount atomic.Int32
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				connectionCount.Add(1)
+				connection.Close()
+			}
+		}()
+		script := fmt.Sprintf(`NETWORK=%s ADDRESS=%s "$@"`, network, listener.Addr()) + racingJobs
+		options := prepareOptions(t, "", append([]string{"sh", "-ec", script, "sh"}, getScenarioCommand("client")...)...)
+		requireCoverage(t, options, observedSchedule, "cannot be repeated in the sandbox")
+		if listener.Close(); connectionCount.Load() != 1 {
+			t.Errorf("the %s server has had %d connections, expected 1", network, connectionCount.Load())
+		}
+	}
+}
+
+func init() {
+	scenarios["client"] = func() {
+		requireValue(io.ReadAll(requireValue(net.Dial(os.Getenv("NETWORK"), os.Getenv("ADDRESS")))))
+	}
+}
+
+func TestRerunReadsNoFIFOOfTheUser(t *testing.T) {
+	t.Parallel()
+	options := prepareOptions(t, "mkfifo fifo", "sh", "-c", "cat fifo"+racingJobs)
+	go func() { requireSuccess(os.WriteFile(options.WorkingDirectory+"/fifo", []byte("x"), 0)) }()
+	requireCoverage(t, options, observedSchedule, "is outside the sandbox")
+}
+
+func TestCoverageNamesWhatIsTested(t *testing.T) {
+	t.Parallel()
+	requireCoverage(t, prepareOptions(t, "", "mkdir", "a/x", "b/y"), "[]")
+	options := prepareOptions(t, "", "sh", "-c", ":"+racingJobs)
+	requireCoverage(t, options, "2 tested schedules, with 1 of 1 calls held for 100ms")
+	options = prepareOptions(t, "", options.Command...)
+	options.MaxRerunCount = 0
+	requireCoverage(t, options, observedSchedule, "no rerun has held")
+	failing := prepareOptions(t, "", "sh", "-c", "mkdir a/x & sleep 1; mkdir b/y; rmdir a/x")
+	requireCoverage(t, failing, "tested schedules", "reruns that are not judged (sh failed: exit status 1")
+}

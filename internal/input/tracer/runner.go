@@ -1,0 +1,230 @@
+package tracer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/input/tracer/capture"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+)
+
+var (
+	//go:embed sitecustomize.py
+	siteCustomization []byte
+	//go:embed preload/line_buffering.c
+	lineBufferingSource []byte
+)
+
+// loopbackEnvironment makes MPI libraries use the only network interface of the sandbox.
+var loopbackEnvironment = []string{
+	"HYDRA_IFACE=lo", "FI_TCP_IFACE=lo", "UCX_NET_DEVICES=lo", "OMPI_MCA_btl_tcp_if_include=lo",
+}
+
+// runner starts the tracer of each run.
+type runner struct {
+	request          capture.Request
+	scratchDirectory string
+	// openInput returns the standard input of a rerun.
+	openInput func() (*os.File, error)
+	// payloads lets the runs share their equal data.
+	payloads map[uint64][]byte
+}
+
+// prepareRequest completes r, whose request has its roots.
+func (r *runner) prepareRequest(o Options, scratchDirectory string) (err error) {
+	request := &r.request
+	request.Exclusions, request.Arguments, request.RecordsStacks = o.Exclusions, o.Command, o.RecordsStacks
+	if request.WorkingDirectory, err = getRealPath(o.WorkingDirectory); err != nil {
+		return err
+	}
+	r.scratchDirectory, err = getRealPath(scratchDirectory)
+	if err != nil || request.LocatePath(r.scratchDirectory).Server != capture.Untraced {
+		return fmt.Errorf("the temporary directory %s is in a traced directory; set TMPDIR to another", scratchDirectory)
+	}
+	program := exec.Command(o.Command[0])
+	program.Dir = o.WorkingDirectory
+	searchPath := "PYTHONPATH=" + strings.TrimSuffix(r.scratchDirectory+":"+os.Getenv("PYTHONPATH"), ":")
+	request.ProgramPath, r.payloads = program.Path, map[uint64][]byte{}
+	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath})
+	return cmp.Or(program.Err, os.WriteFile(r.scratchDirectory+"/sitecustomize.py", siteCustomization, 0o600))
+}
+
+// mergeEnvironments keeps the last value of each variable.
+func mergeEnvironments(environments ...[]string) []string {
+	return (&exec.Cmd{Env: slices.Concat(environments...)}).Environ()
+}
+
+// runBaseline runs the program on the user's files.
+func (r *runner) runBaseline(ctx context.Context, o Options) (log *capture.Log, err error) {
+	directory, err := os.MkdirTemp(r.scratchDirectory, "baseline")
+	if err != nil {
+		return nil, err
+	}
+	request := r.request
+	if r.openInput = findSeekableInput(o.Stdin); r.openInput == nil {
+		request.RecordsInput, r.openInput = true, func() (*os.File, error) { return startPipe(log.Input) }
+	}
+	command := exec.CommandContext(ctx, sandbox.OwnProgramPath, capture.TracerArgument, directory)
+	command.Stdin, command.Stderr, command.WaitDelay = o.Stdin, o.Stderr, time.Second
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if log, err = r.runTracer(command, directory, request, cmp.Or(o.Stdout, io.Discard)); err == nil && log.Error != "" {
+		err = errors.New(log.Error)
+	}
+	return log, cmp.Or(ctx.Err(), err)
+}
+
+// findSeekableInput returns runner.openInput, or nil if stdin is a stream that can be read only once.
+func findSeekableInput(stdin io.Reader) func() (*os.File, error) {
+	if stdin == nil {
+		return func() (*os.File, error) { return os.Open(os.DevNull) }
+	}
+	input, isFile := stdin.(*os.File)
+	if !isFile {
+		return nil
+	}
+	offset, err := input.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil
+	}
+	return func() (*os.File, error) {
+		reopened, err := os.Open(fmt.Sprint("/proc/self/fd/", input.Fd()))
+		if err == nil {
+			_, err = reopened.Seek(offset, io.SeekStart)
+		}
+		return reopened, err
+	}
+}
+
+// startPipe returns a pipe from which data can be read.
+func startPipe(data []byte) (*os.File, error) {
+	reader, writer, err := os.Pipe()
+	if err == nil {
+		go func() {
+			_, _ = writer.Write(data) // The program need not read everything.
+			_ = writer.Close()
+		}()
+	}
+	return reader, err
+}
+
+// prepareReruns sets the environment of the reruns. It returns an error if their pipes stay fully buffered.
+func (r *runner) prepareReruns(ctx context.Context) error {
+	r.request.Environment = mergeEnvironments(r.request.Environment, loopbackEnvironment)
+	libraryPath := filepath.Join(r.scratchDirectory, "line_buffering.so")
+	compiler := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-")
+	compiler.Stdin = bytes.NewReader(lineBufferingSource)
+	err := compiler.Run()
+	if err == nil {
+		r.request.PreloadedLibrary, err = os.ReadFile(libraryPath)
+	}
+	return err
+}
+
+// runReplica makes one rerun in a sandbox. The log of a program that fails has an Error.
+func (r *runner) runReplica(ctx context.Context, rerun capture.Rerun) (_ *capture.Log, err error) {
+	directory, err := os.MkdirTemp(r.scratchDirectory, "rerun")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, sandbox.RemoveTree(directory)) }()
+	replica := sandbox.Replica{Copies: map[string]string{}}
+	for _, changed := range slices.Sorted(maps.Keys(rerun.ChangedDirectories)) {
+		if !slices.ContainsFunc(replica.Overlays, func(overlay string) bool { return sandbox.IsWithin(changed, overlay) }) {
+			replica.Overlays = append(replica.Overlays, changed)
+		}
+	}
+	for server, root := range r.request.Roots {
+		replica.Copies[root] = fmt.Sprint(directory, "/server", server)
+		if err := capture.CopyTree(rerun.RootCopies[server], replica.Copies[root]); err != nil {
+			return nil, err
+		}
+	}
+	rerun.Devices = map[string]uint64{}
+	for _, private := range replica.ListDirectories() {
+		var status unix.Stat_t
+		if err := unix.Stat(private, &status); err != nil {
+			return nil, fmt.Errorf("stat %s: %w", private, err)
+		}
+		rerun.Devices[private] = status.Dev
+	}
+	input, err := r.openInput()
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	request, stderr := r.request, &lastLineWriter{}
+	command := sandbox.NewReplicaCommand(ctx, replica, directory, capture.TracerArgument, directory)
+	request.Rerun, command.Stdin, command.Stderr = &rerun, input, stderr
+	log, err := r.runTracer(command, directory, request, io.Discard)
+	if err != nil {
+		return nil, fmt.Errorf("%w%s", cmp.Or(context.Cause(ctx), err), stderr.suffix)
+	}
+	if log.Error != "" {
+		log.Error += stderr.suffix
+	}
+	return log, nil
+}
+
+// lastLineWriter keeps the last line that is not blank, as the suffix of an error message.
+type lastLineWriter struct {
+	tail   []byte
+	suffix string
+}
+
+func (w *lastLineWriter) Write(data []byte) (int, error) {
+	const maxLength = 300
+	w.tail = append(w.tail, data...)
+	w.tail = w.tail[max(len(w.tail)-maxLength, 0):]
+	if text := bytes.TrimSpace(w.tail); len(text) > 0 {
+		w.suffix = ": " + strings.ToValidUTF8(string(text[bytes.LastIndexByte(text, '\n')+1:]), "?")
+	}
+	return len(data), nil
+}
+
+// runTracer runs command, the tracer of request, with a terminal whose output goes to stdout.
+func (r *runner) runTracer(
+	command *exec.Cmd, directory string, request capture.Request, stdout io.Writer,
+) (*capture.Log, error) {
+	if err := capture.WriteRequest(directory, request); err != nil {
+		return nil, err
+	}
+	controller, terminal, err := openTerminal()
+	if err != nil {
+		return nil, fmt.Errorf("open a pseudo-terminal for the standard output: %w", err)
+	}
+	command.Stdout = terminal
+	if err := errors.Join(command.Start(), terminal.Close()); err != nil {
+		return nil, errors.Join(err, controller.Close())
+	}
+	if _, err = io.Copy(stdout, controller); errors.Is(err, syscall.EIO) {
+		err = nil // All processes have closed the terminal.
+	}
+	if err := errors.Join(err, controller.Close(), command.Wait()); err != nil {
+		return nil, fmt.Errorf("the tracer failed: %w", err)
+	}
+	return capture.ReadLog(directory, r.internPayload)
+}
+
+func (r *runner) internPayload(data []byte) []byte {
+	hash := xxh3.Hash(data)
+	if !bytes.Equal(r.payloads[hash], data) {
+		r.payloads[hash] = data
+	}
+	return r.payloads[hash]
+}

@@ -1,0 +1,170 @@
+package tracer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/input/tracer/capture"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// snapshotter turns one directory into events that build it.
+type snapshotter struct {
+	server int32
+	events []trace.Event
+	// firstPaths holds the first path of each inode number.
+	firstPaths map[uint64]string
+}
+
+// takeSnapshot returns the events that build the directories, in a canonical order.
+func takeSnapshot(roots, exclusions []string) ([]trace.Event, error) {
+	var s snapshotter
+	directories := capture.Directories{Roots: roots, Exclusions: exclusions}
+	err := directories.WalkFiles(func(absolutePath string, location capture.Location) error {
+		if location.Path == "/" {
+			s.server, s.firstPaths = location.Server, map[uint64]string{}
+		}
+		return s.addEntry(absolutePath, location.Path)
+	})
+	return s.events, err
+}
+
+func (s *snapshotter) addEvent(event trace.Event) {
+	event.Process, event.Call, event.Site = s.server, trace.None, trace.None
+	s.events = append(s.events, event)
+}
+
+func (s *snapshotter) addEntry(absolutePath, relativePath string) error {
+	info, err := os.Lstat(absolutePath)
+	if err != nil {
+		return err
+	}
+	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix && !info.IsDir() {
+		if firstPath, exists := s.firstPaths[status.Ino]; exists {
+			s.addEvent(trace.Event{Op: trace.Link, Path: firstPath, NewPath: relativePath})
+			return nil
+		}
+		if status.Nlink > 1 {
+			s.firstPaths[status.Ino] = relativePath
+		}
+	}
+	switch info.Mode().Type() {
+	case fs.ModeDir:
+		if relativePath != "/" {
+			s.addEvent(trace.Event{Op: trace.Mkdir, Path: relativePath})
+		}
+	case fs.ModeSymlink:
+		target, err := os.Readlink(absolutePath)
+		s.addEvent(trace.Event{Op: trace.Symlink, Path: relativePath, Name: target})
+		return err
+	case 0:
+		if info.Size() > persistence.MaxInitialBytes {
+			return fmt.Errorf("%s has more than %d bytes; if recovery does not need it, pass --exclude", absolutePath, int64(persistence.MaxInitialBytes))
+		}
+		data, err := os.ReadFile(absolutePath)
+		if err != nil {
+			return err
+		}
+		s.addEvent(trace.Event{Op: trace.Create, Path: relativePath})
+		if len(data) > 0 {
+			s.addEvent(trace.Event{Op: trace.Write, Path: relativePath, Data: data})
+		}
+	default:
+		return fmt.Errorf("%s is a special file, which an image cannot hold; pass --exclude", absolutePath)
+	}
+	if err := s.addAttributes(absolutePath, relativePath); err != nil {
+		return fmt.Errorf("read the attributes of %s: %w", absolutePath, err)
+	}
+	return nil
+}
+
+func (s *snapshotter) addAttributes(absolutePath, relativePath string) error {
+	length, err := unix.Listxattr(absolutePath, nil)
+	if length == 0 && err == nil || errors.Is(err, unix.ENOTSUP) {
+		return nil
+	}
+	buffer := make([]byte, disk.MaxAttributeLength)
+	if length, err = unix.Listxattr(absolutePath, buffer); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(strings.SplitSeq(string(buffer[:length]), "\x00")) {
+		if !capture.IsUserAttribute(name) {
+			continue
+		}
+		if length, err = unix.Getxattr(absolutePath, name, buffer); err != nil {
+			return err
+		}
+		s.addEvent(trace.Event{Op: trace.Setxattr, Path: relativePath, Name: name, Data: slices.Clone(buffer[:length])})
+	}
+	return nil
+}
+
+// verifyTrace returns an error unless t, with nothing lost, rebuilds the real directories.
+func verifyTrace(t *trace.Trace, roots []string, excluded []string, scratchDirectory string) error {
+	g, err := persistence.Build(t)
+	if err != nil {
+		return err
+	}
+	everything := g.NewSet()
+	for node := range persistence.Node(g.GetNodeCount()) {
+		everything.Add(node)
+	}
+	if err := image.NewBuilder(g).Build(everything).WriteDirectory(scratchDirectory); errors.Is(err, image.ErrLinkLeavesImage) {
+		return errors.Unwrap(err) // The temporary directory means nothing to the user.
+	} else if err != nil {
+		return err
+	}
+	for server, root := range roots {
+		rebuilt, err := takeSnapshot([]string{filepath.Join(scratchDirectory, t.Servers[server].Name)}, excluded)
+		if err != nil {
+			return err
+		}
+		actual, err := takeSnapshot([]string{root}, excluded)
+		if err != nil {
+			return err
+		}
+		if differingPath := findDifference(rebuilt, actual); differingPath != "" {
+			return fmt.Errorf("the trace does not rebuild %s: an untraced process or a hard link from outside changed it",
+				filepath.Join(root, differingPath))
+		}
+	}
+	return nil
+}
+
+// findDifference returns a path at which two snapshots differ, or "" if they are equal.
+func findDifference(a, b []trace.Event) string {
+	type eventKey struct {
+		op                  trace.Op
+		path, newPath, name string
+	}
+	getKey := func(event trace.Event) eventKey {
+		if event.Op == trace.Symlink { // An image relocates the target, and no call changes it.
+			event.Name = ""
+		}
+		return eventKey{event.Op, event.Path, event.NewPath, event.Name}
+	}
+	for _, pair := range [][2][]trace.Event{{a, b}, {b, a}} {
+		data := map[eventKey][]byte{}
+		for _, event := range pair[0] {
+			data[getKey(event)] = event.Data
+		}
+		for _, event := range pair[1] {
+			if other, exists := data[getKey(event)]; !exists || !bytes.Equal(other, event.Data) {
+				return event.Path
+			}
+		}
+	}
+	return ""
+}
