@@ -35,6 +35,14 @@ type FileSystem interface {
 	OpenFile(file Node) *File
 }
 
+// PlacedFileSystem is a FileSystem on real servers. A script's restart needs one.
+type PlacedFileSystem interface {
+	// GetFileID returns the trace.Call.FileID of node, or 0 if node is not from this file system.
+	GetFileID(node Node) uint64
+	// GetDirectoryServer returns the server that holds the entries of a directory.
+	GetDirectoryServer(directoryID uint64) int
+}
+
 // FileReader holds the read calls on one file.
 type FileReader interface {
 	GetSize(context task.Context) (int64, error)

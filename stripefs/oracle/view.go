@@ -6,7 +6,7 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// fileSystem implements fsview.FileSystem with the stripefs client. The handle of a node is its entry.
+// fileSystem implements fsview.FileSystem and fsview.PlacedFileSystem with the stripefs client. The handle of a node is its entry.
 type fileSystem struct{ history *history }
 
 func (h *history) newView(context task.Context) fsview.View {
@@ -26,7 +26,10 @@ func getEntry(node fsview.Node) stripefs.Entry {
 	return entry
 }
 
-// GetFileID returns the trace.Call.FileID of node, or 0 if it is not one of this file system.
+func (fileSystem) GetDirectoryServer(directoryID uint64) int {
+	return stripefs.ID(directoryID).GetServer()
+}
+
 func (fileSystem) GetFileID(node fsview.Node) uint64 { return uint64(getEntry(node).ID) }
 
 func (fileSystem) GetRoot() fsview.Node { return newNode(stripefs.GetRootEntry()) }

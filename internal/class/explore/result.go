@@ -84,8 +84,7 @@ type ExportedResult struct {
 	SuspectPairs []persistence.Set
 	// Parts is Result.Parts.
 	Parts []Part
-	// With Options.Ranks, Classification is the result of the group's classifier. HasDependentRanks voids the results of all groups.
-	Classification    *ExportedResult
+	// HasDependentRanks voids the results of all groups of Options.Ranks.
 	HasDependentRanks bool
 	// Work is Result.Work, or 0 from a target of an earlier release.
 	Work Work `cbor:",omitempty"`

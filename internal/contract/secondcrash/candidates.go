@@ -1,7 +1,6 @@
 package secondcrash
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -9,8 +8,6 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -21,15 +18,6 @@ type Candidate struct {
 	// that fail with the same second crash.
 	FirstCrash   persistence.Set
 	FirstCrashes guard.Exported
-	// Changes are the syncs and the changes to names and sizes that restart has executed, in program order.
-	Changes []Change
-}
-
-// Change is a step of the restart of a Candidate that depends on the placement of directories.
-type Change struct {
-	// DirectoryIDs are the directories whose servers it reaches, as values of trace.Call.FileID. One that restart has made is 0.
-	DirectoryIDs        []uint64
-	IsSync, IsPersisted bool
 }
 
 // GetSource returns the line of the assertion that failure, which is one of restart or check, breaks.
@@ -95,12 +83,17 @@ func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
 // findPair returns the smallest pair of a cube that implies the conjunction of conditions.
 func (e *Evaluation) findPair(conditions ...guard.Guard) (persistence.Set, guard.Answer) {
 	var cube guard.Cube
-	answer, pair := e.Table.NewSolver().Solve(e.Table.And(conditions...), e.solverBudget, &cube), e.Table.GetGraph().NewSet()
+	answer := e.Table.NewSolver().Solve(e.Table.And(conditions...), e.solverBudget, &cube)
+	return e.closeCube(cube), answer
+}
+
+func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
+	pair := e.Table.GetGraph().NewSet()
 	for _, node := range cube.In {
 		pair.Add(node)
 	}
 	e.Table.GetGraph().CloseDownward(pair)
-	return pair, answer
+	return pair
 }
 
 // listCauses returns one pair of failing per cause, and whether it has no other.
@@ -175,41 +168,19 @@ func (e *Evaluation) getFirstCrash(pair persistence.Set) persistence.Set {
 }
 
 func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate {
-	c, candidate := e.crash, Candidate{FirstCrash: e.getFirstCrash(pair)}
+	candidate := Candidate{FirstCrash: e.getFirstCrash(pair)}
 	for _, leaf := range e.Leaves {
 		if leaf.Failure != nil && GetSource(leaf.Failure) == source && e.Table.Evaluate(leaf.Guard, pair) {
 			candidate.Failure, candidate.FirstCrashes = *leaf.Failure, e.Table.Export([]guard.Guard{e.fixSecondCrash(pair)(leaf.Guard)})
 			break
 		}
 	}
-	creationDirectories := map[fsview.Node]uint64{}
-	for _, change := range e.listExecutedChanges(pair) {
-		if change.Kind == changelog.Data {
-			continue
-		}
-		described := Change{IsSync: change.Kind == changelog.Sync}
-		described.IsPersisted = described.IsSync || e.Table.Evaluate(guard.Guard(change.IsPersisted), pair)
-		for _, entry := range change.Entries {
-			if described.DirectoryIDs = append(described.DirectoryIDs, c.getID(entry.Directory)); len(change.Entries) == 1 {
-				creationDirectories[entry.Node] = c.getID(entry.Directory)
-			}
-		}
-		switch {
-		case change.Kind == changelog.Size:
-			described.DirectoryIDs = []uint64{cmp.Or(c.creationDirectories[c.getID(change.Object)], creationDirectories[change.Object])}
-		case described.IsSync && change.Object.Kind == disk.File:
-			continue // The changes that it forces stand for it.
-		case described.IsSync:
-			described.DirectoryIDs = []uint64{c.getID(change.Object)}
-		}
-		candidate.Changes = append(candidate.Changes, described)
-	}
 	return candidate
 }
 
 // ListAuditedCrashes returns at most limit first crashes that pass alone. Together they make restart change files at
 // as many call stacks as a greedy choice reaches.
-func (e *Evaluation) ListAuditedCrashes(condition guard.Guard, limit int) (crashes []persistence.Set) {
+func (e *Evaluation) ListAuditedCrashes(limit int) (crashes []persistence.Set) {
 	var sites []string
 	selectors := map[string][]guard.Guard{}
 	for _, change := range e.crash.changes {
@@ -227,7 +198,7 @@ func (e *Evaluation) ListAuditedCrashes(condition guard.Guard, limit int) (crash
 		if len(pairs) == limit || slices.ContainsFunc(pairs, func(pair persistence.Set) bool { return e.Table.Evaluate(isReached, pair) }) {
 			continue
 		}
-		if pair, answer := e.findPair(isReached, e.passing, condition); answer == guard.Satisfiable {
+		if pair, answer := e.findPair(isReached, e.passing); answer == guard.Satisfiable {
 			pairs, crashes = append(pairs, pair), append(crashes, e.getFirstCrash(pair))
 		}
 	}

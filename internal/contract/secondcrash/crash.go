@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/change"
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -37,8 +38,8 @@ type crash struct {
 	losses            []loss
 	lossIndexes       map[lossKey]int
 	stepCount         int
-	// getID returns the trace.Call.FileID of a node, or 0 if restart has created it.
-	getID func(fsview.Node) uint64
+	// placed is nil on a contract graph.
+	placed fsview.PlacedFileSystem
 }
 
 func (c *crash) GetRanks() []int { return c.ranks }
@@ -47,12 +48,16 @@ func (c *crash) ReportDependence() { c.hasDependentRanks = true }
 
 func (c *crash) GetSectorSize() int64 { return c.sectorSize }
 
+func (c *crash) ListSizes(oldSize, start, end int64) []int64 {
+	return change.ListSizes(oldSize, start, end, c.guarantees)
+}
+
 func (c *crash) ListWrittenEnds(file fsview.Node) []int64 { return c.writtenEnds[c.getID(file)] }
 
-func (c *crash) TestLoss(change *changelog.Change, part int64) task.Condition {
-	key := lossKey{callIndex: change.CallIndex, kind: change.Kind, part: part}
+func (c *crash) TestLoss(lost *changelog.Change, part int64) task.Condition {
+	key := lossKey{callIndex: lost.CallIndex, kind: lost.Kind, part: part}
 	if part < 0 {
-		key.file = change.Object.Handle
+		key.file = lost.Object.Handle
 	}
 	index, isKnown := c.lossIndexes[key]
 	if !isKnown {
@@ -62,7 +67,7 @@ func (c *crash) TestLoss(change *changelog.Change, part int64) task.Condition {
 	if c.IsExhausted() {
 		return task.Never
 	}
-	c.losses = append(c.losses, loss{change, c.getLossNode(index)})
+	c.losses = append(c.losses, loss{lost, c.getLossNode(index)})
 	return task.Condition(c.table.NewLiteral(c.getLossNode(index)))
 }
 
@@ -78,8 +83,11 @@ func (c *crash) IsExhausted() bool {
 	return c.stepCount > c.steps || len(c.lossIndexes) > c.variables.losses
 }
 
-// parseHandle returns the trace.Call.FileID of a node of a contract graph.
-func parseHandle(node fsview.Node) uint64 {
+// getID returns the trace.Call.FileID of node, or 0 if restart has created it.
+func (c *crash) getID(node fsview.Node) uint64 {
+	if c.placed != nil {
+		return c.placed.GetFileID(node)
+	}
 	id, _ := strconv.ParseUint(node.Handle, 16, 64) // The handle of a new node is not a number, and gives 0.
 	return id
 }

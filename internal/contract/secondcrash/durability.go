@@ -20,7 +20,7 @@ const (
 	// journalSequence holds the changes to a directory and to the sizes of the files that were created in it.
 	journalSequence
 	// A rename is atomic, so a file never leaves a directory for one that is lost, nor stays in one that is removed.
-	// linkSequence holds the changes that give a directory a name, and moveSequence the renames out of it.
+	// linkSequence holds the changes that give a directory a name, and moveSequence the renames into and out of it.
 	linkSequence
 	moveSequence
 )
@@ -31,42 +31,66 @@ type sequence struct {
 	object, name string
 }
 
-// getObjectKey returns equal keys for a node and for its trace.Call.FileID.
-func (c *crash) getObjectKey(node fsview.Node) string {
-	if id := c.getID(node); id != 0 {
-		return strconv.FormatUint(id, 16)
+// getJournal returns the object of the journalSequence of the directory with id. handle is needed only if id is 0.
+// The directories of a recorded execution have a placement, and those of one server share their journal.
+func (c *crash) getJournal(id uint64, handle string) string {
+	switch {
+	case id == 0:
+		return handle
+	case c.placed != nil:
+		return "server " + strconv.Itoa(c.placed.GetDirectoryServer(id))
 	}
-	return node.Handle
+	return strconv.FormatUint(id, 16)
+}
+
+func (c *crash) getEntryJournal(entry changelog.Entry) string {
+	return c.getJournal(c.getID(entry.Directory), entry.Directory.Handle)
+}
+
+// isSyncedRename reports whether change is a rename that syncs both its directories before it returns.
+func (c *crash) isSyncedRename(change *changelog.Change) bool {
+	if len(change.Entries) != 2 {
+		return false
+	}
+	destination, source := change.Entries[0], change.Entries[1]
+	spansServers := c.placed != nil && c.getID(destination.Directory) != 0 && c.getID(source.Directory) != 0 &&
+		c.getEntryJournal(destination) != c.getEntryJournal(source)
+	return c.guarantees.SyncedRenames.Includes(isMove(change), destination.Node.Kind == disk.Directory || spansServers)
 }
 
 // listSequences returns the sequences that change is part of, and those whose earlier changes persist if it does.
 // journals holds the object of the journalSequence of each file that restart creates.
 func (c *crash) listSequences(change *changelog.Change, journals map[fsview.Node]string) (joined, required []sequence) {
 	addOrder := func(ordered sequence) {
-		if (ordered.kind != journalSequence || c.ordersNames) && !slices.Contains(joined, ordered) {
+		if (ordered.kind != journalSequence || c.guarantees.OrdersDirectory) && !slices.Contains(joined, ordered) {
 			joined, required = append(joined, ordered), append(required, ordered)
 		}
 	}
 	if change.Kind == changelog.Size {
-		addOrder(sequence{kind: sizeSequence, object: c.getObjectKey(change.Object)})
+		addOrder(sequence{kind: sizeSequence, object: change.Object.Handle})
 		if id := c.creationDirectories[c.getID(change.Object)]; id != 0 {
-			addOrder(sequence{kind: journalSequence, object: strconv.FormatUint(id, 16)})
+			addOrder(sequence{kind: journalSequence, object: c.getJournal(id, "")})
 		} else if journal, isNew := journals[change.Object]; isNew {
 			addOrder(sequence{kind: journalSequence, object: journal})
 		}
 	}
-	for _, entry := range change.Entries {
-		if c.ordersNames {
-			addOrder(sequence{kind: journalSequence, object: c.getObjectKey(entry.Directory)})
-		} else {
-			addOrder(sequence{entrySequence, c.getObjectKey(entry.Directory), entry.Name})
+	for index, entry := range change.Entries {
+		switch own := (sequence{entrySequence, entry.Directory.Handle, entry.Name}); {
+		case c.guarantees.OrdersDirectory:
+			addOrder(sequence{kind: journalSequence, object: c.getEntryJournal(entry)})
+		case index == 1 && c.getID(change.Entries[0].Node) == 0: // A new object can lose its new name although the old one is reused.
+			required = append(required, own)
+		default:
+			addOrder(own)
 		}
 		if entry.Node.Kind == disk.Directory {
 			joined = append(joined, sequence{kind: linkSequence, object: entry.Node.Handle})
 		}
 	}
 	if isMove(change) {
-		joined = append(joined, sequence{kind: moveSequence, object: change.Entries[1].Directory.Handle})
+		for _, entry := range change.Entries {
+			joined = append(joined, sequence{kind: moveSequence, object: entry.Directory.Handle})
+		}
 		for _, ancestor := range change.Ancestors {
 			required = append(required, sequence{kind: linkSequence, object: ancestor.Handle})
 		}
@@ -103,6 +127,14 @@ type durabilityPass struct {
 	task.Symbolic
 	syncs     map[fsview.Node]laterSyncs
 	requiring map[sequence]*laterChange
+}
+
+func (p *durabilityPass) addSync(sync *changelog.Change) {
+	hasReturned := p.And(sync.Selector, sync.IsExecuted)
+	if later, exists := p.syncs[sync.Object]; exists {
+		hasReturned = p.Or(hasReturned, later.hasReturned)
+	}
+	p.syncs[sync.Object] = laterSyncs{sync, hasReturned}
 }
 
 // isAlwaysFollowed reports whether it is evident that restart makes later wherever it makes earlier.
@@ -152,25 +184,26 @@ func (p *durabilityPass) testRequired(change *changelog.Change, joined sequence,
 
 // DecideChanges implements changelog.Crash.
 func (c *crash) DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, changes []*changelog.Change) {
-	c.changes, c.losses, c.lossIndexes, c.stepCount, c.getID = changes, nil, map[lossKey]int{}, 0, parseHandle
-	if identified, hasIDs := files.(interface{ GetFileID(fsview.Node) uint64 }); hasIDs {
-		c.getID = identified.GetFileID
-	}
+	c.changes, c.losses, c.lossIndexes, c.stepCount = changes, nil, map[lossKey]int{}, 0
+	c.placed, _ = files.(fsview.PlacedFileSystem)
 	journals := map[fsview.Node]string{}
 	for _, change := range changes {
 		if change.IsExecuted = c.testExecution(change.CallIndex); len(change.Entries) == 1 {
-			journals[change.Entries[0].Node] = c.getObjectKey(change.Entries[0].Directory)
+			journals[change.Entries[0].Node] = c.getEntryJournal(change.Entries[0])
 		}
 	}
 	p := &durabilityPass{Symbolic: symbolic, syncs: map[fsview.Node]laterSyncs{}, requiring: map[sequence]*laterChange{}}
 	for _, change := range slices.Backward(changes) {
 		if change.Kind == changelog.Sync {
-			hasReturned := p.And(change.Selector, change.IsExecuted)
-			if later, exists := p.syncs[change.Object]; exists {
-				hasReturned = p.Or(hasReturned, later.hasReturned)
-			}
-			p.syncs[change.Object] = laterSyncs{change, hasReturned}
+			p.addSync(change)
 			continue
+		}
+		if c.isSyncedRename(change) {
+			for _, entry := range change.Entries {
+				returned := changelog.Change{Object: entry.Directory, Selector: change.Selector, CallIndex: change.CallIndex + 1}
+				returned.IsExecuted = c.testExecution(returned.CallIndex)
+				p.addSync(&returned)
+			}
 		}
 		isSynced, deadline := c.testSyncs(p, change)
 		joined, required := c.listSequences(change, journals)
@@ -181,7 +214,7 @@ func (c *crash) DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, c
 		if change.Kind == changelog.Data {
 			continue
 		}
-		change.IsPersisted = p.Or(change.IsDurable, p.And(change.IsExecuted, c.TestLoss(change, 0).Not()))
+		change.IsPersisted = p.Or(change.IsDurable, p.And(change.IsExecuted, c.TestLoss(change, change.SizeIndex).Not()))
 		for _, current := range required {
 			added := &laterChange{Change: change, isOrdered: slices.Contains(joined, current), next: p.requiring[current]}
 			if added.hasPersisted = p.And(change.Selector, change.IsPersisted); added.next != nil {
@@ -201,11 +234,11 @@ func (c *crash) testSyncs(p *durabilityPass, change *changelog.Change) (_ task.C
 	other := change.Entries[0].Node // The fsync of a new file forces its creation.
 	if isMove(change) {
 		other = change.Entries[1].Directory
-	} else if len(change.Entries) > 1 || other.Kind != disk.File || !c.ordersNames {
+	} else if len(change.Entries) > 1 || other.Kind != disk.File || !c.guarantees.OrdersDirectory {
 		return isSynced, deadline
 	}
 	isOtherSynced, otherDeadline := p.testSynced(change, other)
-	if c.ordersNames {
+	if c.guarantees.OrdersDirectory {
 		return p.Or(isSynced, isOtherSynced), min(deadline, otherDeadline)
 	}
 	return p.And(isSynced, isOtherSynced), max(deadline, otherDeadline)

@@ -19,6 +19,8 @@ const (
 	solverStepsPerRun = 1 << 11
 	// rankGroupSize is the sum of ownership.Table.MeasureRanks up to which ranks are evaluated together.
 	rankGroupSize = 1500
+	// Each evaluation builds the whole graph, so there are about rankGroupLimit groups at most.
+	rankGroupLimit = 16
 )
 
 // initialCounts suffice for most restarts. An evaluation that needs more variables is repeated.
@@ -28,6 +30,8 @@ var initialCounts = variableCounts{steps: 1024, losses: 8192}
 type Evaluation struct {
 	// Table has the nodes of the first crashes with their indexes, followed by the variables.
 	Table *guard.Table
+	// Graph is the contract graph of Table, or nil for an execution.
+	Graph *graph.Graph
 	// Result.Leaves omits the first crashes that fail alone, and the classes that are known to be empty.
 	explore.Result
 	// HasDependentRanks voids the evaluations of all groups of ranks. One for all ranks has to replace them.
@@ -44,7 +48,11 @@ type Evaluation struct {
 func ListRankGroups(recorded *trace.Trace) [][]int {
 	if _, mayRunByRank := script.DescribeRestart(recorded.Workload); mayRunByRank {
 		if owners := ownership.NewTable(recorded); owners != nil {
-			if groups := ownership.GroupRanks(owners.MeasureRanks(recorded), rankGroupSize); len(groups) > 1 {
+			sizes, total := owners.MeasureRanks(recorded), int64(0)
+			for _, size := range sizes {
+				total += size
+			}
+			if groups := ownership.GroupRanks(sizes, max(rankGroupSize, total/rankGroupLimit)); len(groups) > 1 {
 				return groups
 			}
 		}
@@ -57,9 +65,10 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 func EvaluateContract(
 	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase, options explore.Options,
 ) (*Evaluation, error) {
-	return evaluatePairs(recorded, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
-		g, err := newGraph()
-		if err != nil {
+	var g *graph.Graph
+	e, err := evaluatePairs(recorded, guard.Exported{}, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+		var err error
+		if g, err = newGraph(); err != nil {
 			return nil, variables{}, task.Program{}, err
 		}
 		program := task.Program{Oracle: buildPhases(g)}
@@ -69,11 +78,18 @@ func EvaluateContract(
 		}
 		return g.Table, added, program, err
 	})
+	if err == nil {
+		e.Graph = g
+	}
+	return e, err
 }
 
 // EvaluateExecution is EvaluateContract for the first crashes of a recorded execution, which program recovers.
-func EvaluateExecution(recorded *persistence.Graph, program task.Program, options explore.Options) (*Evaluation, error) {
-	return evaluatePairs(recorded.Trace, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+// It considers only those that satisfy all roots of domain.
+func EvaluateExecution(
+	recorded *persistence.Graph, program task.Program, domain guard.Exported, options explore.Options,
+) (*Evaluation, error) {
+	return evaluatePairs(recorded.Trace, domain, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
 		extended, added, err := appendVariables(recorded, counts)
 		if err != nil {
 			return nil, added, program, err
@@ -94,7 +110,8 @@ func selectPhases(oracle []task.Phase) (selected []task.Phase) {
 }
 
 func evaluatePairs(
-	recorded *trace.Trace, options explore.Options, prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
+	recorded *trace.Trace, domain guard.Exported, options explore.Options,
+	prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
 ) (*Evaluation, error) {
 	h, counts, earlierWork := newHistory(recorded), initialCounts, explore.Work(0)
 	for {
@@ -123,16 +140,17 @@ func evaluatePairs(
 		e := &Evaluation{
 			Table: table, Result: result, HasDependentRanks: c.hasDependentRanks, crash: c, solverBudget: int(runBudget) * solverStepsPerRun,
 		}
-		e.decideLeaves()
-		return e, nil
+		roots, err := table.Import(domain)
+		e.decideLeaves(table.And(roots...))
+		return e, err
 	}
 }
 
 // solverBudgetReason is the task.LimitError.Reason of a failure that the solver has neither found nor excluded.
 const solverBudgetReason = "a failure was neither found nor excluded (run budget)"
 
-// decideLeaves removes the leaves that no passing first crash reaches, and turns undecided failures into limits.
-func (e *Evaluation) decideLeaves() {
+// decideLeaves removes the leaves that no passing first crash of domain reaches, and turns undecided failures into limits.
+func (e *Evaluation) decideLeaves(domain guard.Guard) {
 	leaves, solver := e.Leaves, e.Table.NewSolver()
 	if e.Leaves = nil; e.HasDependentRanks {
 		return
@@ -157,7 +175,7 @@ func (e *Evaluation) decideLeaves() {
 		}
 	}
 	// A second crash before the first call of restart leaves the files of the first.
-	e.passing = e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not()
+	e.passing = e.Table.And(domain, e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not())
 	if e.passing == guard.True {
 		return
 	}

@@ -3,14 +3,13 @@ package secondcrash
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // history is what a second crash depends on of setup and run.
 type history struct {
-	sectorSize  int64
-	ordersNames bool
+	sectorSize int64
+	guarantees trace.Guarantees
 	// writtenEnds holds the result of changelog.Crash.ListWrittenEnds, and creationDirectories the directory in which
 	// a file was created. Their keys are values of trace.Call.FileID.
 	writtenEnds         map[uint64][]int64
@@ -19,7 +18,7 @@ type history struct {
 
 func newHistory(recorded *trace.Trace) *history {
 	h := &history{sectorSize: trace.PageSize, writtenEnds: map[uint64][]int64{}, creationDirectories: map[uint64]uint64{}}
-	h.ordersNames = persistence.OrdersNames(recorded.Servers[0].Model)
+	h.guarantees = recorded.System.Guarantees
 	for _, server := range recorded.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}

@@ -13,7 +13,6 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 const (
@@ -35,11 +34,9 @@ type suspendedExplanation struct {
 type restartOutput struct {
 	Path   []int
 	Result protocol.LifecycleResult
-	// PartFindings replaces Result.Findings in an output with a Path.
-	PartFindings []encodedFinding
-	// EncodedContext is a protocol.PartContext, whose formulas the join needs only after a limit or for the fallback.
-	// It is the only field of an output that the first part passes on.
-	EncodedContext    []byte
+	// HasRankGroup means that the result is that of some ranks. Replacement, unless nil, is the part that voids all such results.
+	HasRankGroup      bool
+	Replacement       *protocol.LifecyclePart
 	ConfirmedFindings report.Findings
 }
 
@@ -57,19 +54,11 @@ func (u *classUnit) decodeBlob(hash digest.Hash, decoded any) error {
 // listRestartUnits returns a unit for each of u.lifecycleParts.
 func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err error) {
 	for index, part := range u.lifecycleParts {
-		context := part.Context
-		part.Context = nil
-		values := []any{part}
-		if context != nil {
-			values = append(values, restartOutput{EncodedContext: codec.MustMarshal(context)})
+		hash, err := u.encodeBlob(part)
+		if err != nil {
+			return nil, err
 		}
-		hashes := make([]digest.Hash, len(values))
-		for position, value := range values {
-			if hashes[position], err = u.encodeBlob(value); err != nil {
-				return nil, err
-			}
-		}
-		units = append(units, restartKind.NewUnit(append(slices.Clip(parentPath), index), hashes...))
+		units = append(units, restartKind.NewUnit(append(slices.Clip(parentPath), index), hash))
 	}
 	return units, nil
 }
@@ -96,22 +85,19 @@ func (u *classUnit) executeRestart(path []int) (result job.Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	result, err = u.storeLifecycleResult(path, searched)
-	result.Outputs = append(result.Outputs, u.blobs[1:]...)
-	return result, err
+	output := restartOutput{Path: path, Result: searched, HasRankGroup: len(request.Part.RankGroup) > 0}
+	if searched.HasDependentRanks {
+		output.Replacement, request.Part.RankGroup = request.Part, nil
+	}
+	return u.storeLifecycleResult(output)
 }
 
-// storeLifecycleResult passes searched to the join, and starts u.lifecycleParts.
-func (u *classUnit) storeLifecycleResult(path []int, searched protocol.LifecycleResult) (result job.Result, err error) {
-	result.Children, err = u.listRestartUnits(path)
-	if err != nil || len(searched.Findings)+len(searched.Damage)+len(searched.Limits)+len(searched.ClassLimits) == 0 && !searched.HasDependentRanks {
+// storeLifecycleResult passes output to the join, and starts u.lifecycleParts.
+func (u *classUnit) storeLifecycleResult(output restartOutput) (result job.Result, err error) {
+	if result.Children, err = u.listRestartUnits(output.Path); err != nil {
 		return result, err
 	}
-	searched.Parts = nil
-	output := restartOutput{Path: path, Result: searched}
-	if len(path) > 0 {
-		output.PartFindings, output.Result.Findings = encodeFindings(searched.Findings), nil
-	}
+	output.Result.Parts = nil
 	hash, err := u.encodeBlob(output)
 	result.Outputs = []digest.Hash{hash}
 	return result, err
@@ -145,102 +131,20 @@ func (u *classUnit) executeRestartJoin(suspendedHash digest.Hash) (job.Result, e
 	return u.countExplanation(explanation, suspended.Precount)
 }
 
+// addRestartOutputs adds outputs to explanation. If the ranks of a part depend on others, it sets u.lifecycleParts to their replacement.
 func (u *classUnit) addRestartOutputs(explanation *explain.Explanation, outputs []restartOutput) error {
-	var encodedContext []byte
-	var needsFallback, hasClassLimit bool
-	var parts []protocol.LifecycleResult
-	var partFindings []encodedFinding
 	for _, output := range outputs {
-		if output.EncodedContext != nil {
-			encodedContext = output.EncodedContext
-		}
-		needsFallback, hasClassLimit = needsFallback || output.Result.HasDependentRanks, hasClassLimit || len(output.Result.ClassLimits) > 0
-		if u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...); len(output.Path) > 0 {
-			// A blob that was stored before an upgrade may have its findings in Result.Findings.
-			partFindings = append(append(partFindings, output.PartFindings...), encodeFindings(output.Result.Findings)...)
-			output.Result.Findings = nil
-			parts = append(parts, output.Result)
-		} else if err := u.addLifecycleResult(explanation, output.Result); err != nil {
-			return err
+		if output.Replacement != nil {
+			u.lifecycleParts = []protocol.LifecyclePart{*output.Replacement}
 		}
 	}
-	var context protocol.PartContext
-	if encodedContext != nil && (needsFallback || hasClassLimit) {
-		if err := codec.Unmarshal(encodedContext, &context); err != nil {
-			return fmt.Errorf("decode the context of the restart parts: %w", err)
-		}
-	}
-	if needsFallback {
-		return u.searchFallback(explanation, context.Fallback)
-	}
-	findings, err := decodeSmallestFindings(partFindings)
-	if err != nil {
-		return err
-	}
-	merged := protocol.LifecycleResult{Findings: findings}
-	for _, part := range parts {
-		merged.FinalIDs, merged.Damage = append(merged.FinalIDs, part.FinalIDs...), append(merged.Damage, part.Damage...)
-		for _, limit := range part.ClassLimits {
-			if limit.ClassIndex < 0 || limit.ClassIndex >= len(context.Classes.Roots) {
-				return &protocol.TargetError{Message: fmt.Sprintf("the target returned a limit for the unknown class %d", limit.ClassIndex)}
-			}
-			if !slices.Contains(merged.ClassLimits, limit) {
-				merged.ClassLimits, merged.Limits = append(merged.ClassLimits, limit), append(merged.Limits, limit.Limit)
-				merged.LimitGuards.Roots = append(merged.LimitGuards.Roots, context.Classes.Roots[limit.ClassIndex])
-			}
-		}
-		if err := u.addLifecycleResult(explanation, part); err != nil {
-			return err
-		}
-	}
-	for index, found := range merged.Findings {
-		if slices.Contains(merged.FinalIDs, found.ID) {
+	for _, output := range outputs {
+		if u.summary.Findings = append(u.summary.Findings, output.ConfirmedFindings...); output.HasRankGroup && u.lifecycleParts != nil {
 			continue
 		}
-		if err := u.shrinkFirstCrash(explanation, &merged.Findings[index]); err != nil {
+		if err := u.addLifecycleResult(explanation, output.Result); err != nil {
 			return err
 		}
 	}
-	merged.LimitGuards.Terms = context.Classes.Terms
-	return u.addLifecycleResult(explanation, merged)
-}
-
-// searchFallback adds the result of the request that replaces the parts.
-func (u *classUnit) searchFallback(explanation *explain.Explanation, request *protocol.LifecycleRequest) error {
-	if request == nil {
-		return &protocol.TargetError{Message: "the target reported dependent ranks in a search that has no fallback"}
-	}
-	result, err := u.requestLifecycle(*request)
-	if err != nil {
-		return err
-	}
-	return u.addLifecycleResult(explanation, result)
-}
-
-// shrinkFirstCrash replaces a part's finding of a second crash, unless explanation has it already, by one whose
-// first crash needs fewer servers to lose power.
-func (u *classUnit) shrinkFirstCrash(explanation *explain.Explanation, found *report.Finding) error {
-	part := protocol.LifecyclePart{ClassIndexes: []int{0}, LayerLimit: task.LayerCount}
-	for _, category := range explanation.Categories {
-		if category.Finding != nil {
-			part.KnownIDs = append(part.KnownIDs, category.Finding.ID)
-		}
-	}
-	if slices.Contains(part.KnownIDs, found.ID) || found.Crash == nil || len(found.Crash.Lost) == 0 ||
-		found.Crash.Restart == nil || found.Crash.Restart.Crash == nil {
-		return nil
-	}
-	witness, err := u.graph.DecodeCrash(*found.Crash)
-	if err != nil {
-		return &protocol.TargetError{Message: err.Error()}
-	}
-	if err := u.startAuditor(); err != nil {
-		return err
-	}
-	part.Scenario, part.Crashes, part.Ranks = found.Crash.Restart.Scenario, append(part.Crashes, witness), [][]int{found.Crash.Restart.Ranks}
-	result, err := u.sendLifecycleRequest(protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, Part: &part})
-	if index := slices.IndexFunc(result.Findings, func(other report.Finding) bool { return other.ID == found.ID }); index >= 0 {
-		*found = result.Findings[index]
-	}
-	return err
+	return nil
 }

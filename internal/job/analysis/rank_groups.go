@@ -107,16 +107,10 @@ func (u *classUnit) repeatWithoutRankGroups(results []shardResult, precount tall
 	return job.Result{Children: []job.Unit{shardKind.NewUnit(wholeShard)}, Join: new(joinKind.NewUnit(struct{}{}, hashes...))}, nil
 }
 
-// mergeLifecycleProgress returns the speculative search of the life cycle, or nil, with the classifications of the rank groups.
+// mergeLifecycleProgress returns the speculative search of the life cycle, or nil.
 func mergeLifecycleProgress(results []shardResult) (merged *protocol.LifecycleResult) {
 	for _, explored := range results {
 		merged = cmp.Or(merged, explored.PassingLifecycle)
-	}
-	for _, explored := range results {
-		if classification := explored.Exploration.Classification; classification != nil {
-			merged = cmp.Or(merged, &protocol.LifecycleResult{IsDeferred: true})
-			merged.Progress.Classifications = append(merged.Progress.Classifications, *classification)
-		}
 	}
 	return merged
 }

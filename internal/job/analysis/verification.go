@@ -138,7 +138,7 @@ func (u *classUnit) executeLifecycle(loaded loadedExplanation) (job.Result, erro
 	if err != nil {
 		return job.Result{}, err
 	}
-	return u.storeLifecycleResult(nil, searched)
+	return u.storeLifecycleResult(restartOutput{Result: searched})
 }
 
 func (u *classUnit) executeAudit(loaded loadedExplanation) (_ job.Result, err error) {

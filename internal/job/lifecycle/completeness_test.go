@@ -139,16 +139,6 @@ func TestStartupScenariosFollowAWorkloadWithCalls(t *testing.T) {
 	}
 }
 
-func TestAllCrashesAreCounted(t *testing.T) {
-	graph, _ := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "130", 1))
-	nodes := slices.Collect(graph.NewPersistSet().GetNodes())
-	for limit, expected := range map[int]int{130: 0, 131: 131} {
-		if count := len(listAllSubsets(graph, nodes, limit)); count != expected {
-			t.Errorf("limit %d: got %d crashes, expected %d", limit, count, expected)
-		}
-	}
-}
-
 func readScript(t *testing.T, name string) string {
 	return string(testutil.RequireValue(os.ReadFile("testdata/" + name + ".star"))(t))
 }

@@ -12,10 +12,9 @@
 //
 // Each step is deterministic, and is bounded by a budget of graph nodes.
 //
-// A scenario that belongs to the workload, such as a script's restart, replaces steps 1 and 2. The class engine finds
-// the first crashes after which it makes each change, and members of these classes are its representatives
-// (class_search.go). A class that a budget leaves out is unexplorable. Where the ranks are independent, each state of a rank
-// is searched once (rank_groups.go), and their first crashes are explored in groups too (rank_exploration.go).
+// A script's restart has no representatives. Package secondcrash evaluates all its pairs of crashes, and steps 3 and 4
+// reproduce the failing ones and audit a few others (script_restart.go). Where the ranks are independent, their first crashes
+// are explored in groups (rank_exploration.go), and so are their pairs.
 //
 // The package also continues a check past its known failures, to find those that they hide (masked.go).
 package lifecycle

@@ -29,7 +29,7 @@ func (s *search) addFinding(found report.Finding) {
 }
 
 func (s *search) hasFinding(id string) bool {
-	return slices.Contains(s.knownIDs, id) || slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
+	return slices.ContainsFunc(s.result.Findings, func(found report.Finding) bool { return found.ID == id })
 }
 
 // admitFailure reports whether found, a failure of scenario after crash, can be a finding of its own. One bug shows in many
@@ -196,10 +196,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if s.hasFinding(found.ID) {
 		return
 	}
-	// Many parts may have the same finding. A last request, which may not split, shrinks the one that is reported.
-	if second.scenario.BuildClassifier != nil && second.explorationCost > shrinkingCost/2 {
-		s.result.FinalIDs = append(s.result.FinalIDs, found.ID)
-	} else if !s.maySplit || !s.isPart {
+	if second.scenario.BuildClassifier == nil || second.explorationCost <= shrinkingCost/2 {
 		second, found = s.shrinkFirstCrash(second, found)
 	}
 	s.attributeToRecovery(second, &found)

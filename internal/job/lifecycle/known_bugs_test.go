@@ -37,7 +37,9 @@ func TestPowerLossAfterCopyOfSeveralLossesDoesNotPass(t *testing.T) {
 		`flags = b""`, `flags = b""; io.write(io.open("/busy"), 0, "1")`,
 	).Replace(readScript(t, "copied_flags")))
 	program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
-	testutil.ExpectKnownBug(t, "above 1,000 crashes, power losses in restart follow representatives only", rejectPass(runSearch(t, graph, program)))
+	if result := runSearch(t, graph, program); len(result.Findings) == 0 {
+		t.Errorf("got no finding and the limits %v, expected a finding", result.Limits)
+	}
 }
 
 func TestScenarioThatDependsOnFileContentDoesNotPass(t *testing.T) {

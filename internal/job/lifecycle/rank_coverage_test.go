@@ -4,16 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/model/ownership"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
 )
 
 func TestSearchFindsAMissingSyncInEachGroupOfRanks(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each search has over 1,000 restarts")
-	}
-	const rankCount, stepCount = 14, 8
+	const rankCount, stepCount = 6, 8
 	graph, _ := recordScript(t, scriptPrelude+fmt.Sprintf(redoSource, rankCount, stepCount, "False"))
-	groups := ownership.GroupRanks(newRankIndex(graph).sizes, rankGroupSize)
+	groups := secondcrash.ListRankGroups(graph.Trace)
 	if len(groups) < 3 {
 		t.Fatalf("the ranks form the groups %v, expected at least 3", groups)
 	}

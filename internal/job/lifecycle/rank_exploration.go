@@ -31,18 +31,17 @@ func OmitRankGroups(program task.Program) task.Program {
 	return program
 }
 
-// ExploreRankGroup judges and classifies the first crashes for options.Ranks. A group that exceeds a limit counts as
+// ExploreRankGroup judges the first crashes for options.Ranks. A group that exceeds a limit counts as
 // dependent, because the whole application would end there for the other ranks too.
 func ExploreRankGroup(graph *persistence.Graph, program task.Program, options explore.Options) (explore.ExportedResult, error) {
 	if program.SelectRanks == nil {
 		return explore.ExportedResult{HasDependentRanks: true}, nil
 	}
 	group := program.SelectRanks(options.Ranks)
-	grouped := append(group.Scenario.BuildClassifier(changePhase), group.Oracle...)
-	program.Oracle = append(slices.Clone(program.Oracle), reportingPhase)
+	program.Oracle = slices.Clone(program.Oracle)
 	for index, phase := range program.Oracle {
-		if replacement := findPhase(grouped, phase.Name); replacement >= 0 {
-			program.Oracle[index] = grouped[replacement]
+		if replacement := findPhase(group.Oracle, phase.Name); replacement >= 0 {
+			program.Oracle[index] = group.Oracle[replacement]
 		} else {
 			program.Oracle[index].Keys, program.Oracle[index].RunReference = nil, nil
 		}
@@ -54,13 +53,5 @@ func ExploreRankGroup(graph *persistence.Graph, program task.Program, options ex
 	if err != nil || !group.IsIndependent() || slices.ContainsFunc(explored.Leaves, hasLimit) {
 		return explore.ExportedResult{HasDependentRanks: true}, err
 	}
-	count := len(explored.Leaves)
-	for count > 0 && explored.Leaves[count-1].Failure.Damage == changePhase {
-		count--
-	}
-	classification := exportClassification(table, explored.Leaves[count:], explored)
-	explored.Leaves = explored.Leaves[:count]
-	result := explored.Export(table)
-	result.Classification = &classification
-	return result, nil
+	return explored.Export(table), nil
 }

@@ -85,7 +85,9 @@ func TestRankGroupsGiveTheWholeVerdictOrAreDependent(t *testing.T) {
 
 // searchAndReplay returns whether the restart of source has a finding, whose witness must fail.
 func searchAndReplay(t *testing.T, source string, expectsRanks bool) bool {
-	graph, program := recordScript(t, source)
+	// An unused file makes each rank large enough for a group of its own.
+	padding := "def setup(io):\n    for rank in range(ranks):\n        io.write(io.create('/padding.%d' % rank), 0, 'p' * (1500 * 4096))\n"
+	graph, program := recordScript(t, strings.Replace(source, "def setup(io):\n", padding, 1))
 	program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
 	runner := NewRunner(graph, program)
 	result := testutil.RequireValue(runner.Search(protocol.LifecycleRequest{}, Features{}))(t)
@@ -104,8 +106,6 @@ func searchAndReplay(t *testing.T, source string, expectsRanks bool) bool {
 
 // Each of two ranks runs the random script in its own directory, and the check forbids outcomes only for the second.
 func TestSearchByRankAgreesWithAllPairsOfCrashes(t *testing.T) {
-	defer func(limit int) { exhaustiveCrashLimit = limit }(exhaustiveCrashLimit)
-	exhaustiveCrashLimit = 0
 	addRank := strings.NewReplacer("PATHS", "list_paths(rank)", `"/")`, `"/%d" % rank)`, `io.mark("`, `io.mark(str(rank) + "`).Replace
 	helpers, _, _ := strings.Cut(scriptPrelude, "def describe_files")
 	for seed := range *scriptCount {

@@ -36,8 +36,6 @@ def check(io):
 `
 
 func TestDirectoryRenameThatChangesOwnersDisablesRankGroups(t *testing.T) {
-	defer func(limit int) { exhaustiveCrashLimit = limit }(exhaustiveCrashLimit)
-	exhaustiveCrashLimit = 0
 	for _, number := range []string{"rank", "1 - rank"} {
 		for faultyRank := range 2 {
 			if !searchAndReplay(t, fmt.Sprintf(renamedDirectorySource, number, faultyRank), number == "rank") {

@@ -21,10 +21,10 @@ type Runner struct {
 	graph   *persistence.Graph
 	program task.Program
 	builder *image.Builder
-	// explorationCost is the explore.Work of all second explorations and their explanations, in the unit of partCost.
+	// explorationCost is the explore.Work of all second explorations and their explanations, divided by workPerCost.
 	explorationCost int64
-	// preimageLevels is indexed by rank. The key ownership.Shared stands for all ranks.
-	preimageLevels map[int]preimageLevel
+	// knowsPreimages means that the script's oracle has run on all first crashes.
+	knowsPreimages bool
 	// passedEntryPoints holds what findEntryPointFailure has passed during the current request.
 	passedEntryPoints map[entryPointKey]bool
 }
@@ -33,7 +33,7 @@ type Runner struct {
 func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
 	return &Runner{
 		graph: graph, program: program, builder: image.NewBuilder(graph),
-		preimageLevels: map[int]preimageLevel{}, passedEntryPoints: map[entryPointKey]bool{},
+		passedEntryPoints: map[entryPointKey]bool{},
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/oracle"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/testutil"
@@ -52,6 +53,7 @@ func recordScript(t *testing.T, source string) (*persistence.Graph, task.Program
 	files := trace.Workload{Main: "test.star", Files: map[string][]byte{"test.star": []byte(source)}}
 	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), files))(t)
 	recorded := testutil.RequireValue(workload.Record(t.Context(), loaded, workload.Options{}))(t)
+	recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
 	return testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
 }
 
@@ -134,30 +136,28 @@ func listTwoCrashOutcomes(t *testing.T, firstScript, restart string) []string {
 }
 
 func TestRestartSearchAgreesWithAllPairsOfCrashes(t *testing.T) {
-	defaultLimit, verdictCounts := exhaustiveCrashLimit, map[bool]uint64{}
-	defer func() { exhaustiveCrashLimit = defaultLimit }()
+	verdictCounts := map[bool]uint64{}
 	for seed := range *scriptCount {
 		random := rand.New(rand.NewPCG(seed, 1))
 		run, restart := drawScript(random)
 		firstScript := "INITIAL = [\"0\", \"0\", None]\ndef run(io, rank):\n" + run
 		outcomes := listTwoCrashOutcomes(t, firstScript, restart)
 		verdictCounts[len(outcomes) > 0]++
-		requireAgreement := func(crashLimit int, forbidden []string) {
+		requireAgreement := func(forbidden []string) {
 			source := firstScript + "def restart(io):\n" + restart + fmt.Sprintf(`def check(io):
     if (describe_files(io), len([step for step in range(%d) if io.reached("step%%d" %% step)])) in [%s]:
         fail("forbidden files")
 `, strings.Count(run, "io.mark"), strings.Join(forbidden, ", "))
-			exhaustiveCrashLimit = crashLimit
 			graph, program := recordScript(t, scriptPrelude+source)
 			program.Scenarios = program.Scenarios[len(program.Scenarios)-1:]
 			result := testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{}, Features{}))(t)
 			if len(result.Limits) > 0 || (len(result.Findings) > 0) != (len(forbidden) > 0) {
-				t.Errorf("seed %d, limit %d: %d findings and the limits %v for:\n%s", seed, crashLimit, len(result.Findings), result.Limits, source)
+				t.Errorf("seed %d: %d findings and the limits %v for:\n%s", seed, len(result.Findings), result.Limits, source)
 			}
 		}
-		requireAgreement(0, outcomes) // The representatives that a large workload gets.
+		requireAgreement(outcomes)
 		if len(outcomes) > 0 {
-			requireAgreement(defaultLimit, outcomes[random.IntN(len(outcomes)):][:1])
+			requireAgreement(outcomes[random.IntN(len(outcomes)):][:1])
 		}
 	}
 	if min(verdictCounts[true], verdictCounts[false]) < *scriptCount/8 {

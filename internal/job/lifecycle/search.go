@@ -18,8 +18,8 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// imageCostDivisor converts the nodes of a first crash to the cost of copying its image.
-const imageCostDivisor = 4
+// pointSolverBudget limits a search for a crash that is expected to be easy, and classSolverBudget any other.
+const pointSolverBudget, classSolverBudget = 20_000, 20_000_000
 
 // representative is a crash on which one scenario runs.
 type representative struct {
@@ -49,9 +49,8 @@ type search struct {
 	hasEntryPointFinding bool
 	runBudget            int64
 	table                *guard.Table
-	// With maySplit, costly required members become parts. knownIDs is that of the request's part, if isPart is set.
-	maySplit, isPart bool
-	knownIDs         []string
+	// maySplit is that of the request.
+	maySplit bool
 	// isSpeculative means that the first crashes have not been judged yet.
 	isSpeculative bool
 	// hasUnexploredCrash means that some first crash is known to be unexplorable.
@@ -71,15 +70,22 @@ type search struct {
 	err             error
 }
 
+func (r *Runner) newSearch(runBudget int64) *search {
+	clear(r.passedEntryPoints)
+	return &search{
+		Runner: r, layerLimit: task.LayerCount, runBudget: runBudget, table: guard.NewTable(r.graph),
+		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
+		initialSize: measureInitialSize(r.graph.Trace),
+	}
+}
+
 // Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
-	clear(r.passedEntryPoints)
-	s := &search{
-		Runner: r, features: features, layerLimit: task.LayerCount, runBudget: request.RunBudget, table: guard.NewTable(r.graph),
-		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
-		maySplit: request.MaySplit, initialSize: measureInitialSize(r.graph.Trace),
+	s := r.newSearch(request.RunBudget)
+	s.features, s.maySplit, s.firstFindings = features, request.MaySplit, request.Findings
+	if request.Part != nil {
+		request.Rejected = request.Part.Rejected
 	}
-	s.firstFindings = request.Findings
 	rejected, err := s.table.Import(request.Rejected)
 	if err != nil {
 		return s.result, err
@@ -90,18 +96,12 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	if request.Part != nil {
 		s.searchPart(request.Part)
 	} else {
-		if s.searchScenarios(request); s.result.HasDependentRanks && s.err == nil {
-			return r.Search(s.buildFallback(request), Features{})
-		}
+		s.searchScenarios(request)
 		if len(s.result.Parts) > 0 && len(request.Findings) > 0 {
 			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{MaskingFindings: request.Findings})
 		} else {
 			s.searchMaskedFailures(request.Findings)
 		}
-	}
-	if !s.isPart && len(s.result.Parts) > 0 && s.result.Parts[0].Ranks[0] != nil {
-		fallback := s.buildFallback(request)
-		fallback.Progress.Coverage, s.result.Parts[0].Context.Fallback = nil, &fallback
 	}
 	if !s.isSpeculative {
 		s.result.Progress = protocol.LifecycleProgress{}
@@ -113,13 +113,6 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	}
 	s.result.LimitGuards, s.result.Coverage = s.table.Export(roots), s.summary.Coverage
 	return s.result, s.err
-}
-
-// buildFallback returns request for ranks that depend on each other.
-func (s *search) buildFallback(request protocol.LifecycleRequest) protocol.LifecycleRequest {
-	request.Progress = s.result.Progress
-	request.Progress.Classifications, request.Progress.HasDependentRanks = nil, true
-	return request
 }
 
 func measureInitialSize(t *trace.Trace) int64 {
@@ -164,14 +157,8 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 			progress.Coverage = append(progress.Coverage, entry)
 		}
 	}
-	if s.result.IsDeferred = request.DefersClassSearch; request.DefersClassSearch {
-		return
-	}
-	for index := range s.program.Scenarios {
-		if scenario := &s.program.Scenarios[index]; scenario.BuildClassifier != nil && s.err == nil && !s.hasRecoveryLimit {
-			s.searchClasses(scenario)
-			s.result.OmitsUnexploredCrashes = s.hasUnexploredCrash
-		}
+	if s.result.IsDeferred = request.DefersClassSearch; !request.DefersClassSearch {
+		s.searchScriptRestart(request.Rejected)
 	}
 }
 
@@ -198,9 +185,7 @@ func (s *search) runScenarios() {
 				continue
 			}
 			hasMore = true
-			crash, view := list[round].crash, s.selectRanks(scenario, nil)
-			second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view)
-			s.evaluateRestart(classMember{crash: crash, class: guard.False}, view, second, result)
+			s.restartAfter(list[round].crash, s.selectRanks(scenario, nil))
 		}
 	}
 }
@@ -242,18 +227,6 @@ func (s *search) addSkippedScenario(text string, count int64, scenario *task.Sce
 // addLimit makes the first crashes in class unexplorable, unless they fail.
 func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
 	s.limits[limit] = append(s.limits[limit], class)
-}
-
-// addClassLimit is addLimit for the class of member, or for its crash if the class is guard.False.
-func (s *search) addClassLimit(limit task.LimitError, member classMember) {
-	if !s.isPart && member.class == guard.False {
-		member.class = s.table.NewSingleton(member.crash)
-	}
-	if added := (protocol.ClassLimit{Limit: limit, ClassIndex: member.classIndex}); !s.isPart {
-		s.addLimit(limit, member.class)
-	} else if !slices.Contains(s.result.ClassLimits, added) {
-		s.result.ClassLimits = append(s.result.ClassLimits, added)
-	}
 }
 
 // followsFinding reports whether scenario is built in, and its layer or a lower one has a finding.
@@ -320,20 +293,22 @@ func (s *search) addRepresentative(scenarioIndex int, added representative, allF
 	s.representatives[scenarioIndex] = append(kept, added)
 }
 
-// evaluateRestart takes the results of recordRestart, evaluates all second crashes, and returns the runs and events. If
-// these exceed a limit, the class of member becomes unexplorable.
-func (s *search) evaluateRestart(member classMember, scenario *scenarioView, second *secondTrace, result protocol.ReplayResult) int64 {
-	if second == nil && scenario.ranks != nil {
-		s.result.HasDependentRanks = true
-		return 0
+// restartAfter records scenario after crash, and evaluates all its second crashes. If they exceed a limit, crash
+// becomes unexplorable. second is nil if the scenario does not pass without a second crash.
+func (s *search) restartAfter(crash persistence.Set, scenario *scenarioView) (second *secondTrace, hasFailure bool) {
+	if s.err != nil {
+		return nil, false
 	}
-	if len(result.Failures) > 0 {
-		s.addScenarioFinding(member.crash, scenario, result.Failures[0])
-		return 0
-	}
-	if second == nil {
-		s.addClassLimit(result.Limits[0], member)
-		return task.MaximumDiskCalls
+	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
+	switch {
+	case second == nil && scenario.ranks != nil:
+		return s.restartAfter(crash, s.selectRanks(s.findScriptRestart(), nil))
+	case len(result.Failures) > 0:
+		s.addScenarioFinding(crash, scenario, result.Failures[0])
+		return nil, true
+	case second == nil:
+		s.addLimit(result.Limits[0], s.table.NewSingleton(crash))
+		return nil, false
 	}
 	var categories []explain.Category
 	var runCount int64
@@ -342,20 +317,20 @@ func (s *search) evaluateRestart(member classMember, scenario *scenarioView, sec
 			categories, runCount, s.err = second.findFailures(s.runBudget)
 		}
 	}
-	if !scenario.isIndependent() {
-		s.result.HasDependentRanks = true
-		return 0
+	if s.result.RunCount += runCount; !scenario.isIndependent() {
+		return s.restartAfter(crash, s.selectRanks(s.findScriptRestart(), nil))
 	}
 	for _, category := range categories {
 		if category.Finding != nil {
 			s.addSecondCrashFinding(second, *category.Finding)
+			hasFailure = true
 		} else {
-			s.addClassLimit(task.LimitError{Reason: "after a second crash, " + category.Limit.Reason, Source: category.Limit.Source}, member)
+			limit := task.LimitError{Reason: secondCrashPrefix + category.Limit.Reason, Source: category.Limit.Source}
+			s.addLimit(limit, s.table.NewSingleton(crash))
 		}
 	}
 	if len(categories) == 0 {
 		s.addCoverage("restarts from representative states, with second crashes", 1, scenario.Name)
 	}
-	s.result.RunCount += runCount
-	return runCount + int64(len(second.recorded.Events))
+	return second, hasFailure
 }

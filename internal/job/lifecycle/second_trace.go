@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -149,25 +148,21 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 // findFailures evaluates all second crashes. It returns the findings, the one with the earliest witness
 // first, and then the reasons for unexplorable states.
 //
-// A torn file can hold the checksum of data that only the first trace has. An oracle learns those preimages from the
-// first crashes, which takes as long as their exploration. It first tries on a small budget without them, and then with
-// those that the classifier learns, which does not run the check.
+// A torn file can hold the checksum of data that only the first trace has. A script's oracle learns those preimages
+// from the first crashes.
 func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
-	r := s.runner
-	for s.scenario.BuildClassifier != nil && r.getPreimageLevel(s.scenario) < oraclePreimages {
-		categories, runCount, err := s.exploreCrashes(max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/coldBudgetDivisor))
-		if err != nil || !slices.ContainsFunc(categories, func(category explain.Category) bool { return category.Limit != nil }) {
-			return categories, runCount, err
-		}
-		if err := r.learnPreimages(s.scenario, runBudget); err != nil {
+	if r := s.runner; isScriptRestart(*s.scenario.Scenario) && !r.knowsPreimages {
+		program, options := task.Program{Recovery: r.program.Recovery, Oracle: s.scenario.oracle}, explore.Options{RunBudget: runBudget, SkipsLossSearch: true}
+		if _, err := explore.FindClasses(guard.NewTable(r.graph), program, options); err != nil {
 			return nil, 0, err
 		}
+		r.knowsPreimages = s.scenario.ranks == nil
 	}
 	return s.exploreCrashes(runBudget)
 }
 
-// coldBudgetDivisor reduces the run budget of an oracle that has not run on the first crashes.
-const coldBudgetDivisor = 128
+// The unit of an exploration's cost is about 1 µs. workPerCost converts explore.Work.
+const workPerCost, solverStepsPerCost = 1000, 16
 
 func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Category, runCount int64, err error) {
 	table := guard.NewTable(s.graph)
@@ -184,7 +179,7 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 		s.runner.explorationCost += s.explorationCost
 	}()
 	if !s.scenario.isIndependent() {
-		return []explain.Category{{Limit: &task.LimitError{Reason: dependentRanksReason}}}, classes.RunCount, err
+		return []explain.Category{{Limit: &task.LimitError{Reason: "the ranks of a restart depend on each other"}}}, classes.RunCount, err
 	}
 	if err == nil && len(classes.Leaves) == 0 && s.program.Recover != nil {
 		if found := s.findEntryPointFailure(start); found.Finding != nil || found.Limit != nil {

@@ -5,7 +5,6 @@ package protocol
 import (
 	"fmt"
 
-	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -123,43 +122,19 @@ type LifecycleProgress struct {
 	HasPassedScenarios bool
 	Coverage           []report.CoverageEntry
 	RunCount           int64
-	// Classifications, unless empty, together are an exploration of the classifier.
-	Classifications []explore.ExportedResult
 	// HasDependentRanks keeps the search from using task.Program.SelectRanks.
 	HasDependentRanks bool
 }
 
-// LifecyclePart is some of the first crashes after which one scenario has to run.
+// LifecyclePart is the second crashes of a script's restart, for some ranks.
 type LifecyclePart struct {
-	Scenario string
-	Crashes  []persistence.Set
-	// Ranks has for each crash the ranks that restart, or none for all.
-	Ranks [][]int
-	// ClassIndexes has for each crash its root in PartContext.Classes, which becomes unexplorable if Budget ends the search before it.
-	ClassIndexes []int
-	Budget       int64
-	// LayerLimit is the index of the lowest layer with a finding, and KnownIDs are the findings of restarts so far.
+	// RankGroup is empty for all ranks.
+	RankGroup []int
+	// Rejected is that of the request that has returned the part, and LayerLimit the index of its lowest layer with a finding.
+	Rejected   guard.Exported
 	LayerLimit int
-	KnownIDs   []string
-	// RunsClassifier makes the part explore the classifier first, from which the oracle learns the preimages of checksums.
-	RunsClassifier bool
-	// MaskingFindings, unless empty, replaces the crashes. The part searches for the failures that these findings hide.
+	// MaskingFindings, unless empty, replaces the other fields. The part searches for the failures that these findings hide.
 	MaskingFindings []report.Finding
-	// Context is set in the first part of a search. The target does not need it back.
-	Context *PartContext
-}
-
-// PartContext is what the results of the parts of one search refer to.
-type PartContext struct {
-	Classes guard.Exported
-	// Fallback is set if the parts have ranks.
-	Fallback *LifecycleRequest
-}
-
-// ClassLimit leaves a root of PartContext.Classes without a verdict.
-type ClassLimit struct {
-	Limit      task.LimitError
-	ClassIndex int
 }
 
 // LifecycleResult holds findings whose only known state is that of their witness.
@@ -176,11 +151,8 @@ type LifecycleResult struct {
 	LimitGuards guard.Exported
 	Coverage    []report.CoverageEntry
 	RunCount    int64
-	// HasDependentRanks voids the results of all parts. The search must be repeated with PartContext.Fallback.
+	// HasDependentRanks voids the results of all parts. One for all ranks must replace them.
 	HasDependentRanks bool
-	// ClassLimits and FinalIDs are set only by a part. The latter are the findings whose first crash costs too much to shrink.
-	ClassLimits []ClassLimit
-	FinalIDs    []string
 	// Progress is set by a request without rejected pairs. IsDeferred is that request's DefersClassSearch.
 	Progress   LifecycleProgress
 	IsDeferred bool

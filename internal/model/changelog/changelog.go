@@ -10,7 +10,7 @@ import (
 // Kind is the type of a Change.
 type Kind uint8
 
-// The kinds. A write or a truncate makes one Size change and one Data change.
+// The kinds. A write or a truncate makes Size changes and one Data change.
 const (
 	Name Kind = iota
 	Size
@@ -35,6 +35,8 @@ type Change struct {
 	Site string
 	// Object is the file of Size and Data, the argument of Sync, and the node that Name removes or replaces.
 	Object fsview.Node
+	// SizeIndex numbers the Size changes of one write.
+	SizeIndex int64
 	// Entries are set atomically by Name. A rename has two, the destination first.
 	Entries []Entry
 	// Ancestors are the directories on the path to the destination of a rename.
@@ -54,6 +56,8 @@ type Crash interface {
 	// ReportDependence voids the evaluation, because other ranks can observe those of GetRanks.
 	ReportDependence()
 	GetSectorSize() int64
+	// ListSizes returns the ascending sizes that a write from start to end gives a file of oldSize.
+	ListSizes(oldSize, start, end int64) []int64
 	// ListWrittenEnds returns the offsets at which the stored data of file may end after the first crash.
 	ListWrittenEnds(file fsview.Node) []int64
 	// DecideChanges sets the conditions of changes, whose old nodes are those of files. A later call replaces an earlier one.

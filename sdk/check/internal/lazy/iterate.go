@@ -39,6 +39,9 @@ type loopBody func(element value, exit *junction) value
 
 // iterateValue runs a loop. It returns None merged with the results of the jumps to the exit, or nil if no state leaves the loop.
 func (e *evaluator) iterateValue(iterable value, body loopBody) value {
+	if merged := e.mergeSuffixes(iterable); merged != nil {
+		iterable = merged
+	}
 	return e.forkOnValue(iterable, func(iterable value) value {
 		if state := getContainer(iterable); state != nil {
 			state.iterationCount++

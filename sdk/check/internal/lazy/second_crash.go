@@ -25,10 +25,17 @@ type edit struct {
 // loggedEdit is a write or a truncate, with the content of the file after it.
 type loggedEdit struct {
 	edit
-	size, data *changelog.Change
-	snapshot   *text
+	sizes    []loggedSize
+	data     *changelog.Change
+	snapshot *text
 	// oldLength is the size of the file before the edit.
 	oldLength number
+}
+
+// loggedSize is a change of the size of a file to length.
+type loggedSize struct {
+	*changelog.Change
+	length number
 }
 
 // logChange adds a change in the flow, if a second crash will follow.
@@ -59,12 +66,24 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 	if log.edits[file] == nil {
 		log.files = append(log.files, file)
 	}
-	isResized := e.simplifyCondition(e.testUnequalNumbers(oldLength, snapshot.length))
-	log.edits[file] = append(log.edits[file], loggedEdit{
-		edit: changed, snapshot: snapshot, oldLength: oldLength,
-		size: e.logChange(changelog.Change{Kind: changelog.Size, Object: file, Selector: isResized}),
-		data: e.logChange(changelog.Change{Kind: changelog.Data, Object: file}),
-	})
+	logged, length := loggedEdit{edit: changed, snapshot: snapshot, oldLength: oldLength}, oldLength
+	addSize := func(next number) {
+		isResized := e.simplifyCondition(e.testUnequalNumbers(length, next))
+		change := changelog.Change{Kind: changelog.Size, Object: file, Selector: isResized, SizeIndex: int64(len(logged.sizes))}
+		if isResized != never {
+			logged.sizes, length = append(logged.sizes, loggedSize{e.logChange(change), next}), next
+		}
+	}
+	if !changed.isTruncate {
+		sizes := e.restart.Crash.ListSizes(oldLength.minimum, changed.start.minimum, changed.end.maximum)
+		for _, size := range sizes[:max(0, len(sizes)-1)] {
+			isInside := e.And(changed.start.testAtLeast(size).Not(), oldLength.testAtLeast(size).Not(), changed.end.testAtLeast(size))
+			addSize(e.selectNumber(isInside, newConstant(size), length))
+		}
+	}
+	addSize(snapshot.length)
+	logged.data = e.logChange(changelog.Change{Kind: changelog.Data, Object: file})
+	log.edits[file] = append(log.edits[file], logged)
 }
 
 // crashRestart replaces the overlay by the files that any crash during or after the logged calls leaves.

@@ -28,7 +28,9 @@ func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []logged
 	sectorSize, length := e.restart.Crash.GetSectorSize(), initial.length
 	sectorEdits := map[int64][]loggedEdit{}
 	for _, logged := range edits {
-		length = e.selectNumber(e.And(logged.size.Selector, logged.size.IsPersisted), logged.snapshot.length, length)
+		for _, size := range logged.sizes {
+			length = e.selectNumber(e.And(size.Selector, size.IsPersisted), size.length, length)
+		}
 		for index, end := logged.getSectorRange(sectorSize); index < end; index++ {
 			e.workLimit += workPerVariant
 			sectorEdits[index] = append(sectorEdits[index], logged)
@@ -98,7 +100,7 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 			mayEnd = hasZeroTail(initial)
 		}
 		// A cut that leaves the sector of a snapshot adds no state.
-		hasLaterWriteBelow, hasLaterChangeAbove, culprit := false, false, edits[0]
+		hasLaterWriteBelow, hasLaterChangeAbove, hasTruncate, culprit := false, false, false, edits[0]
 		for index, logged := range edits {
 			isAbove := logged.end.maximum > end
 			if mayEnd != never {
@@ -110,10 +112,11 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 			}
 			if isEnd := e.testEqualNumber(logged.end, end); isEnd != never {
 				mayEnd = e.Or(mayEnd, e.And(logged.data.Selector, logged.data.IsExecuted, isEnd, hasZeroTail(snapshots[index])))
-				if logged.isTruncate {
+				if logged.isTruncate || hasTruncate { // The sector may still hold what the truncate has removed.
 					hasLaterWriteBelow, hasLaterChangeAbove = hasLaterWriteBelow || index > 0, true
 				}
 			}
+			hasTruncate = hasTruncate || logged.isTruncate
 			if !isVisible && hasLaterWriteBelow && hasLaterChangeAbove {
 				isVisible, culprit = true, logged
 			}

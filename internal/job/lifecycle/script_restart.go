@@ -1,0 +1,143 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// This file judges the second crashes of a script's restart. Package secondcrash evaluates all pairs of crashes.
+// Real servers only reproduce its failures, and audit a few of its passes.
+
+const (
+	// auditedCrashLimit is the number of first crashes per group of ranks after which the audit restarts real servers.
+	auditedCrashLimit = 2
+	// secondCrashPrefix precedes the task.LimitError.Reason of a limit that follows the first crash.
+	secondCrashPrefix = "after a second crash, "
+	// unconfirmedReason is that of a failure that no real execution has shown.
+	unconfirmedReason = secondCrashPrefix + "the contract permits a failure that the servers did not reproduce"
+)
+
+func (r *Runner) findScriptRestart() *task.Scenario {
+	if index := slices.IndexFunc(r.program.Scenarios, isScriptRestart); index >= 0 {
+		return &r.program.Scenarios[index]
+	}
+	return nil
+}
+
+func isScriptRestart(scenario task.Scenario) bool { return scenario.BuildClassifier != nil }
+
+// SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass.
+func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) {
+	s := r.newSearch(runBudget)
+	s.searchScriptRestart(guard.Exported{})
+	return s.result.Findings, s.err
+}
+
+// searchScriptRestart judges each group of ranks, or leaves that to parts. rejected is protocol.LifecycleRequest.Rejected.
+func (s *search) searchScriptRestart(rejected guard.Exported) {
+	scenario := s.findScriptRestart()
+	if scenario == nil || s.err != nil || s.hasRecoveryLimit || s.graph.Trace.Execution.TestsOnlyStorage() {
+		return
+	}
+	s.result.OmitsUnexploredCrashes = s.hasUnexploredCrash
+	groups := [][]int{nil}
+	if s.program.SelectRanks != nil && !s.result.Progress.HasDependentRanks {
+		groups = secondcrash.ListRankGroups(s.graph.Trace)
+	}
+	for _, ranks := range groups {
+		if s.maySplit && len(groups) > 1 {
+			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: rejected, LayerLimit: s.layerLimit})
+		} else if s.searchRankGroup(scenario, ranks); s.result.HasDependentRanks {
+			s.result.HasDependentRanks = false
+			s.searchRankGroup(scenario, nil)
+			return
+		}
+	}
+}
+
+func (s *search) searchPart(part *protocol.LifecyclePart) {
+	if len(part.MaskingFindings) > 0 {
+		s.searchMaskedFailures(part.MaskingFindings)
+	} else if scenario := s.findScriptRestart(); scenario != nil {
+		s.layerLimit = part.LayerLimit
+		s.searchRankGroup(scenario, append([]int(nil), part.RankGroup...))
+	} else {
+		s.err = fmt.Errorf("the request names the restart of the ranks %v, but the trace's script has no restart", part.RankGroup)
+	}
+}
+
+// searchRankGroup judges the pairs of crashes of ranks, or of all ranks if that is nil.
+func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
+	var evaluation *secondcrash.Evaluation
+	options, passing := explore.Options{RunBudget: s.runBudget, Ranks: ranks}, s.table.Export([]guard.Guard{s.passing})
+	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
+		return
+	}
+	s.result.RunCount, s.knowsPreimages = s.result.RunCount+evaluation.RunCount, true
+	if s.result.HasDependentRanks = evaluation.HasDependentRanks; evaluation.HasDependentRanks {
+		return
+	}
+	s.summary.AddCoverage(explore.ConvertCoverage(evaluation.Coverage)...)
+	candidates, limits := evaluation.ListCandidates()
+	for _, limit := range limits {
+		s.addLimit(task.LimitError{Reason: secondCrashPrefix + limit.Reason, Source: limit.Source}, s.passing)
+	}
+	if len(limits) == 0 {
+		s.addCoverage("all second crashes of restart, after every first crash that passes", 0, "")
+	}
+	view := s.selectRanks(scenario, ranks)
+	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
+		return
+	}
+	audited := evaluation.ListAuditedCrashes(auditedCrashLimit)
+	if len(limits) > 0 && len(audited) == 0 { // A sample gives no pass, but may show a failure.
+		audited = slices.DeleteFunc(buildFinalCrashes(s.graph), func(crash persistence.Set) bool { return !s.table.Evaluate(s.passing, crash) })
+	}
+	if len(limits) > 0 || !s.isFurtherExecution() && (ranks == nil || ranks[0] == 0) {
+		for _, crash := range audited {
+			s.restartAfter(crash, view)
+		}
+	}
+}
+
+// confirmCandidates reproduces candidates on real servers. An assertion that none of them breaks there leaves a limit.
+func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcrash.Candidate) {
+	isConfirmed, hasFailure := map[string]bool{}, map[string]bool{}
+	for _, candidate := range candidates {
+		key := fmt.Sprint(candidate.FirstCrash)
+		if _, isSearched := hasFailure[key]; !isSearched {
+			hasFailure[key] = s.searchPlacements(candidate.FirstCrash, scenario)
+		}
+		if hasFailure[key] {
+			isConfirmed[secondcrash.GetSource(&candidate.Failure)] = true
+		}
+	}
+	for _, candidate := range candidates {
+		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && s.err == nil {
+			var classes []guard.Guard
+			classes, s.err = s.table.Import(candidate.FirstCrashes)
+			s.addLimit(task.LimitError{Reason: unconfirmedReason, Source: source}, s.table.Or(classes...))
+		}
+	}
+}
+
+// searchPlacements restarts after crash in each placement of what the restart creates, and reports whether a second crash fails.
+func (s *search) searchPlacements(crash persistence.Set, scenario *scenarioView) bool {
+	second, hasFailure := s.restartAfter(crash, scenario)
+	if second == nil {
+		return hasFailure
+	}
+	for _, placed := range second.listPlacements() {
+		_, failsThere := s.restartAfter(crash, placed)
+		hasFailure = hasFailure || failsThere
+	}
+	return hasFailure
+}

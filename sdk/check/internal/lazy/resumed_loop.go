@@ -1,0 +1,47 @@
+package lazy
+
+import (
+	"slices"
+
+	"go.starlark.net/starlark"
+)
+
+// mergeSuffixes returns nil unless iterable, in a restart, is a choice of stock sequences that are all suffixes of one, as
+// range(saved_step, step_count) is. Otherwise it returns one list with the same elements in each state. A loop over that
+// makes each write once, and not once for each step from which it can resume.
+func (e *evaluator) mergeSuffixes(iterable value) *list {
+	cases := listCases(iterable)
+	if e.restart == nil || len(cases) <= 2 {
+		return nil
+	}
+	var longest starlark.Indexable
+	starts := map[int][]condition{}
+	for _, current := range cases {
+		sequence, isIndexable := current.value.(starlark.Indexable)
+		if _, isIterable := current.value.(starlark.Iterable); !isIndexable || !isIterable || !isStock(sequence) {
+			return nil
+		}
+		if starts[sequence.Len()] = append(starts[sequence.Len()], current.condition); longest == nil || sequence.Len() > longest.Len() {
+			longest = sequence
+		}
+	}
+	if longest.Len() > stepLimit {
+		return nil
+	}
+	for _, current := range cases {
+		sequence := current.value.(starlark.Indexable)
+		e.chargeWork(sequence.Len())
+		for index := range sequence.Len() {
+			if !isIdentical(sequence.Index(index), longest.Index(longest.Len()-sequence.Len()+index)) {
+				return nil
+			}
+		}
+	}
+	var entries []guarded
+	isPresent := never
+	for index := range longest.Len() {
+		isPresent = e.Unite(append(slices.Clip(starts[longest.Len()-index]), isPresent)...)
+		entries = append(entries, guarded{isPresent, longest.Index(index)})
+	}
+	return e.newList(entries)
+}
