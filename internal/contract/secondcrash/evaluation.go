@@ -61,12 +61,15 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 }
 
 // EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
-// it may change, and buildPhases for the phases that read it. Of options, only RunBudget and Ranks apply.
+// it may change, and buildPhases for the phases that read it.
+// It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
+// Of options, only RunBudget and Ranks apply.
 func EvaluateContract(
-	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase, options explore.Options,
+	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase,
+	domain guard.Exported, options explore.Options,
 ) (*Evaluation, error) {
 	var g *graph.Graph
-	e, err := evaluatePairs(recorded, guard.Exported{}, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+	e, err := evaluatePairs(recorded, domain, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
 		var err error
 		if g, err = newGraph(); err != nil {
 			return nil, variables{}, task.Program{}, err
@@ -85,7 +88,6 @@ func EvaluateContract(
 }
 
 // EvaluateExecution is EvaluateContract for the first crashes of a recorded execution, which program recovers.
-// It considers only those that satisfy all roots of domain.
 func EvaluateExecution(
 	recorded *persistence.Graph, program task.Program, domain guard.Exported, options explore.Options,
 ) (*Evaluation, error) {
@@ -128,7 +130,12 @@ func evaluatePairs(
 			return nil
 		}}
 		program.Oracle = slices.Insert(selectPhases(program.Oracle), 0, setCrash)
-		result, err := explore.FindClasses(table, program, explore.Options{RunBudget: options.RunBudget, SkipsLossSearch: true})
+		roots, err := table.Import(domain)
+		if err != nil {
+			return nil, err
+		}
+		within := explore.Domain{Condition: table.And(roots...)}
+		result, err := explore.FindClassesWithin(table, program, explore.Options{RunBudget: options.RunBudget, SkipsLossSearch: true}, within)
 		if result.Work += earlierWork; err != nil {
 			return nil, err
 		}
@@ -140,9 +147,8 @@ func evaluatePairs(
 		e := &Evaluation{
 			Table: table, Result: result, HasDependentRanks: c.hasDependentRanks, crash: c, solverBudget: int(runBudget) * solverStepsPerRun,
 		}
-		roots, err := table.Import(domain)
-		e.decideLeaves(table.And(roots...))
-		return e, err
+		e.decideLeaves(within.Condition)
+		return e, nil
 	}
 }
 

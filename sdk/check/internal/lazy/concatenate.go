@@ -90,6 +90,9 @@ func (e *evaluator) concatenateStrings(left, right value) value {
 	if script.ExceedsConcatenationLimit(getLengthLimit(left)-1, getLengthLimit(right)-1) {
 		return e.abandonFlow()
 	}
+	if encoded := e.concatenateEncoded(left, right); encoded != nil {
+		return encoded
+	}
 	newThunk := func(left value) value {
 		delayed := &thunk{sample: sample, compute: func() value { return e.forkOnValues([]value{left, right}, e.concatenateEagerly) }}
 		delayed.testTruth = func() condition { return e.Or(e.getTruth(left), e.getTruth(right)) }
@@ -119,6 +122,9 @@ func (e *evaluator) concatenateStrings(left, right value) value {
 }
 
 func (e *evaluator) concatenateEagerly(operands []value) value {
+	if encoded := e.concatenateEncoded(operands[0], operands[1]); encoded != nil {
+		return encoded
+	}
 	first, isFirstText := asText(operands[0])
 	second, isSecondText := asText(operands[1])
 	if !isFirstText || !isSecondText {

@@ -79,6 +79,9 @@ func (x *exporter) exportNumber(n number) int64 {
 
 // exportPieces returns the content of t without copying it.
 func (x *exporter) exportPieces(t *text) (pieces checksum.Content) {
+	if d := x.findEncodedData(t); d != nil {
+		return x.exportSegments(d)
+	}
 	for current := range x.iteratePieces(t, 0, x.exportNumber(t.length)) {
 		if x.undecided != nil {
 			break

@@ -129,7 +129,7 @@ const remainderTestLimit = 16
 
 // changeContent applies change to the versions of file in the flow. change receives the condition under which it applies.
 //
-// A conditional write splits off a version if it is the first, or if it replaces most of the only version in the flow. Other
+// A conditional write splits off a version if it is the first, writes an encodedData, or it replaces most of the only version in the flow. Other
 // changes are guarded piece by piece: each would double the versions, or make readers repeat the bytes that they share.
 //
 // earlier holds the versions from before the call of io. Those that the other cases of its data have added are outside the flow.
@@ -149,7 +149,7 @@ func (e *evaluator) changeContent(
 		switch {
 		case len(versions)-len(earlier) < remainderTestLimit && e.isWithinFlow(old, selector):
 			versions[index] = overlay.newVersion(old.condition, selector, changeAlways())
-		case writtenLength > 0 && (len(versions) == 1 || content.length.maximum == 0),
+		case changed.isEncoded, writtenLength > 0 && (len(versions) == 1 || content.length.maximum == 0),
 			e.forkDepth == forkDepth && 2*writtenLength > content.length.maximum:
 			versions = append(versions, overlay.newVersion(e.And(earlier[index].condition, selector), selector, changeAlways()))
 			versions[index].condition = e.And(old.condition, selector.Not())

@@ -54,6 +54,7 @@ func (e *evaluator) joinStrings(separator, iterable value) value {
 		delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.enumerateCases(compute) }}
 		if constant, isConstant := separator.(starlark.String); isConstant {
 			delayed.encoding = &encoding{operand: elements, separator: string(constant)}
+			e.preferEncodedText(delayed)
 			delayed.mayEqual = func(content string) (condition, bool) { return e.testJoin(string(constant), elements.entries, content) }
 		}
 		return delayed
@@ -187,6 +188,7 @@ func (e *evaluator) encodeJSON(v value) value {
 	encode := func(operands []value) (value, error) { return e.callStock(encodeBuiltin, operands, 1) }
 	delayed := &thunk{sample: starlark.String(""), compute: func() value { return e.applyStock([]value{copied}, encode) }}
 	delayed.encoding = &encoding{operand: copied, isJSON: true}
+	e.preferEncodedText(delayed)
 	delayed.mayEqual = func(content string) (condition, bool) {
 		decoded, err := e.callStock(decodeBuiltin, []value{starlark.String(content)}, 1)
 		if err != nil {

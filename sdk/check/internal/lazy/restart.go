@@ -183,6 +183,7 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 	e.callIndex++
 	e.restart.precedingCall = e.restart.getLatestCall()
 	if name == "write" {
+		arguments[1] = e.mergeEqualOffsets(arguments[1])
 		if result := e.callAppend(arguments); result != nil {
 			return result
 		}

@@ -87,7 +87,8 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 		e.recordArguments(offset, argument)
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
-			changed := edit{start: newConstant(offset), end: narrowed.length.addConstant(offset)}
+			encoded, _ := narrowed.findEncodedRange()
+			changed := edit{start: newConstant(offset), end: narrowed.length.addConstant(offset), isEncoded: encoded != nil}
 			e.changeContent(handle.file, versions, changed, func(content *text, isWritten condition) *text {
 				return e.writeText(content, isWritten, offset, narrowed)
 			})

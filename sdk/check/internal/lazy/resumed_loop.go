@@ -45,3 +45,19 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 	}
 	return e.newList(entries)
 }
+
+// mergeEqualOffsets returns offset with a constant for each number that has one value in the flow. The offset of a
+// resumed loop has a case per first step, and all are equal.
+func (e *evaluator) mergeEqualOffsets(offset value) value {
+	if _, isChoice := offset.(*choice); !isChoice {
+		return offset
+	}
+	return e.forkOnChoice(offset, func(selected value) value {
+		if n, isNumber := selected.(*number); isNumber {
+			if narrowed := e.narrowNumber(*n); narrowed.isConstant() {
+				return narrowed.toValue()
+			}
+		}
+		return selected
+	})
+}

@@ -20,6 +20,8 @@ type changeLog struct {
 type edit struct {
 	start, end number
 	isTruncate bool
+	// isEncoded means that the data is a part of an encodedData.
+	isEncoded bool
 }
 
 // loggedEdit is a write or a truncate, with the content of the file after it.
@@ -68,7 +70,10 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 	}
 	logged, length := loggedEdit{edit: changed, snapshot: snapshot, oldLength: oldLength}, oldLength
 	addSize := func(next number) {
-		isResized := e.simplifyCondition(e.testUnequalNumbers(length, next))
+		isResized := always
+		if isAppend := !changed.isTruncate && length.maximum <= changed.start.minimum; !isAppend || next != snapshot.length {
+			isResized = e.simplifyCondition(e.testUnequalNumbers(length, next))
+		}
 		change := changelog.Change{Kind: changelog.Size, Object: file, Selector: isResized, SizeIndex: int64(len(logged.sizes))}
 		if isResized != never {
 			logged.sizes, length = append(logged.sizes, loggedSize{e.logChange(change), next}), next
@@ -97,6 +102,7 @@ func (e *evaluator) crashRestart() {
 	// A Filter also has to see the paths of the check.
 	e.endFlowIf(len(overlay.entries)+len(log.files) == 0 && e.call.Filter == nil)
 
+	finalVersions, finalContents := overlay.versions, overlay.contents
 	overlay.entries, overlay.versions, overlay.contents = map[string]map[string]value{}, map[string][]fileVersion{}, map[string]*text{}
 	for _, change := range log.changes {
 		for _, entry := range change.Entries {
@@ -107,15 +113,32 @@ func (e *evaluator) crashRestart() {
 		}
 	}
 	for _, file := range log.files {
-		initial := overlay.listVersions(file)[0]
-		var executions []condition
-		for _, logged := range log.edits[file] {
-			executions = append(executions, e.And(logged.data.Selector, logged.data.IsExecuted))
-		}
-		crashed := e.crashContent(file, e.readText(initial.node, 0, fsview.MaximumOffset), log.edits[file])
-		initial.condition = e.Or(executions...).Not()
-		overlay.versions[file.Handle] = []fileVersion{initial, overlay.newVersion(initial.condition.Not(), always, crashed)}
+		overlay.versions[file.Handle] = e.crashVersions(file, log.edits[file], finalVersions[file.Handle], finalContents)
 	}
 	e.endFlowIf(r.Crash.IsExhausted())
 	r.hasCrashed = true
+}
+
+// crashVersions returns the versions of file after the crash: the initial one if no edit has been executed, those of
+// final if an encodedData and all other edits are durable, and otherwise a torn one.
+func (e *evaluator) crashVersions(file fsview.Node, edits []loggedEdit, final []fileVersion, contents map[string]*text) []fileVersion {
+	overlay := e.call.Overlay
+	var executions, risks []condition
+	for _, logged := range edits {
+		executions = append(executions, e.And(logged.data.Selector, logged.data.IsExecuted))
+		risks = append(risks, e.And(logged.data.Selector, logged.data.IsDurable.Not()))
+	}
+	initial, isChanged, isAtRisk := overlay.listVersions(file)[0], e.Or(executions...), e.Or(risks...)
+	initial.condition = isChanged.Not()
+	torn := e.crashContent(file, e.readText(initial.node, 0, fsview.MaximumOffset), edits)
+	if !hasEncodedEdit(edits) { // The torn version has the final ones too, and a reader then forks less.
+		isAtRisk = always
+	}
+	versions := []fileVersion{initial, overlay.newVersion(e.And(isChanged, isAtRisk), always, torn)}
+	for _, version := range final {
+		if content := contents[version.node.Handle]; content != nil && isAtRisk != always {
+			versions = append(versions, overlay.newVersion(e.And(version.condition, isChanged, isAtRisk.Not()), always, content))
+		}
+	}
+	return versions
 }

@@ -2,9 +2,12 @@ package lazy
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // This file builds the content of a file after a second crash. Three things persist independently:
@@ -23,8 +26,38 @@ func (l loggedEdit) getSectorRange(sectorSize int64) (first, end int64) {
 	return start / sectorSize, (last + sectorSize - 1) / sectorSize
 }
 
+func hasEncodedEdit(edits []loggedEdit) bool {
+	return slices.ContainsFunc(edits, func(logged loggedEdit) bool { return logged.isEncoded })
+}
+
+// detachedSymbolic builds conditions for any later task, and so charges none.
+type detachedSymbolic struct{ task.Symbolic }
+
+func (detachedSymbolic) ChargeWork(int64) {}
+
 // crashContent returns what a crash leaves of a file with the content initial, after edits.
 func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
+	if !hasEncodedEdit(edits) {
+		return e.buildTornContent(file, initial, edits)
+	}
+	// The bytes of an encodedData are costly, and few programs read a torn one. An evaluator without a flow builds them on demand.
+	detached := e.newEvaluator(detachedSymbolic{e.Symbolic}, e.call, nil)
+	detached.restart, detached.workLimit = e.restart, math.MaxInt64/2
+	getTorn, lengths := sync.OnceValue(func() *text { return detached.buildTornContent(file, initial, edits) }), initial.length.listValues()
+	for _, logged := range edits {
+		for _, size := range logged.sizes {
+			lengths = uniteValues(lengths, size.length.listValues())
+		}
+	}
+	length := newNumber(lengths, func(index int) condition { return getTorn().length.testAtLeast(lengths[index]) })
+	getCell := func(position int64) *cell {
+		c, offset, _ := cutRange(getTorn(), position, position+1).locateByte(0)
+		return detached.projectCell(c, offset, offset+1)
+	}
+	return &text{isBytes: true, spans: []span{{source: &source{cellLength: 1, getCell: getCell}, end: length.maximum}}, length: length}
+}
+
+func (e *evaluator) buildTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
 	sectorSize, length := e.restart.Crash.GetSectorSize(), initial.length
 	sectorEdits := map[int64][]loggedEdit{}
 	for _, logged := range edits {

@@ -113,6 +113,8 @@ type source struct {
 	getCell    func(index int64) *cell
 	// literal is the content of a source that newLiteral has made.
 	literal string
+	// encoded is nil, or what the cells are the bytes of.
+	encoded *encodedData
 }
 
 // locateByte returns the cell that holds the byte at offset, and its offset there.
@@ -231,11 +233,16 @@ func (t *text) getSubtext(start int64, length number) *text {
 func (t *text) getSuffix(start int64) *text { return t.getSubtext(start, t.length.addConstant(-start)) }
 
 // narrowText returns t with the bounds that its length has in the flow.
-func (e *evaluator) narrowText(t *text) *text { return t.getSubtext(0, e.narrowNumber(t.length)) }
+func (e *evaluator) narrowText(t *text) *text {
+	if d, _ := t.findEncodedRange(); d != nil {
+		return t
+	}
+	return t.getSubtext(0, e.narrowNumber(t.length))
+}
 
 // simplifyText returns a stock value if t has one content, and otherwise t.
 func (e *evaluator) simplifyText(t *text) value {
-	if !t.length.isConstant() {
+	if d, _ := t.findEncodedRange(); d != nil || !t.length.isConstant() {
 		return t
 	}
 	var parts []string

@@ -66,6 +66,9 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 			return e.forkOnValue(argument, callAgain)
 		}
 	}
+	if result := e.splitEncoded(t, name, arguments); result != nil {
+		return result
+	}
 	if result := e.callWithoutOptions(t, name, arguments); result != nil {
 		return result
 	}

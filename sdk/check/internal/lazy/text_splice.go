@@ -102,6 +102,9 @@ func (e *evaluator) clearTail(content *text) *text {
 
 // writeText returns the file content after a write of data, which is not empty, where isWritten holds. That is within the flow.
 func (e *evaluator) writeText(content *text, isWritten condition, offset int64, data *text) *text {
+	if appended := appendEncodedRange(content, offset, data); appended != nil && isWritten == always {
+		return appended
+	}
 	hasHole := e.simplifyCondition(content.length.testAtLeast(offset)) != always
 	if hasHole {
 		content = e.clearTail(content)

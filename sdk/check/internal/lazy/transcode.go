@@ -122,6 +122,9 @@ func (e *evaluator) transcodeText(t *text, isBytes bool) value {
 	}
 	converted := *t
 	converted.isBytes = isBytes
+	if e.findEncodedData(t) != nil {
+		return &converted
+	}
 	if start, end := e.findInvalidRange(t); start == end {
 		return &converted
 	}

@@ -1,0 +1,177 @@
+package lazy
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// A restart often writes json.encode or join of a listing, which has one content per subset of the names. Such a string
+// is a text whose source remembers what it encodes. Writing it, reading it and decoding it then take linear time. Only
+// other operations build its bytes, each of which depends on all earlier entries.
+
+// enumeratedConditionLimit is the number of distinct conditions up to which an encoding is enumerated.
+const enumeratedConditionLimit = 4
+
+// segment is a part of an encoded string that is present where its condition holds.
+type segment struct {
+	condition condition
+	content   string
+}
+
+// encodedData is the concatenation of the present segments, each of which is valid UTF-8.
+type encodedData struct {
+	segments []segment
+	// starts has the position of each segment, and lastly the length.
+	starts []number
+	// operand is nil, or the argument of json.encode.
+	operand value
+	// fields is nil, or the result of split(separator).
+	fields    []guarded
+	separator string
+}
+
+func (d *encodedData) getLength() number { return d.starts[len(d.segments)] }
+
+// addLength returns start, plus the length of added where that is present.
+func addLength(symbolic task.Symbolic, start number, added segment) number {
+	longer := start.addConstant(int64(len(added.content)))
+	if added.condition == always {
+		return longer
+	}
+	values := uniteValues(start.listValues(), longer.listValues())
+	return newNumber(values, func(index int) condition {
+		return symbolic.Or(start.testAtLeast(values[index]), symbolic.And(added.condition, longer.testAtLeast(values[index])))
+	})
+}
+
+// buildCell returns the byte at position, which is zero beyond the length.
+func (d *encodedData) buildCell(symbolic task.Symbolic, position int64) *cell {
+	var alternatives [256][]condition
+	for index, current := range d.segments {
+		start := d.starts[index]
+		for offset := max(0, position-start.maximum); offset < min(int64(len(current.content)), position-start.minimum+1); offset++ {
+			isThere := symbolic.And(current.condition, start.testAtLeast(position-offset), start.testAtLeast(position-offset+1).Not())
+			if character := current.content[offset]; isThere != never {
+				alternatives[character] = append(alternatives[character], isThere)
+			}
+		}
+	}
+	alternatives[0] = append(alternatives[0], d.getLength().testAtLeast(position+1).Not())
+	built := new(cell)
+	for character, conditions := range alternatives {
+		if isSelected := symbolic.Or(conditions...); isSelected != never {
+			built.variants, built.conditions = append(built.variants, string([]byte{byte(character)})), append(built.conditions, isSelected)
+		}
+	}
+	if len(built.variants) == 1 {
+		built.conditions = alwaysList
+	}
+	return built
+}
+
+// newEncodedText returns the string of d, whose starts it sets. It returns nil if a segment is not valid UTF-8.
+func (e *evaluator) newEncodedText(d *encodedData) value {
+	d.segments = slices.DeleteFunc(d.segments, func(current segment) bool { return current.condition == never || current.content == "" })
+	d.starts = []number{newConstant(0)}
+	for index, current := range d.segments {
+		if !utf8.ValidString(current.content) {
+			return nil
+		}
+		e.chargeWork(d.starts[index].countValues())
+		d.starts = append(d.starts, addLength(e.Symbolic, d.starts[index], current))
+	}
+	symbolic, cells := e.Symbolic, map[int64]*cell{}
+	getCell := func(position int64) *cell {
+		if cells[position] == nil {
+			cells[position] = d.buildCell(symbolic, position)
+		}
+		return cells[position]
+	}
+	length := d.getLength()
+	return &text{spans: []span{{source: &source{cellLength: 1, getCell: getCell, encoded: d}, end: length.maximum}}, length: length}
+}
+
+// findEncodedRange returns nil unless t is the slice of an encoded string from start to start+t.length.maximum.
+func (t *text) findEncodedRange() (d *encodedData, start int64) {
+	if len(t.spans) != 1 || t.spans[0].source.encoded == nil || t.terminator != "" {
+		return nil, 0
+	}
+	d, start = t.spans[0].source.encoded, t.spans[0].offset
+	if t.length != d.getLength().addConstant(-start).clampRange(0, t.length.maximum) {
+		return nil, 0
+	}
+	return d, start
+}
+
+// findEncodedData returns nil unless t is a whole encoded string in the flow.
+func (e *evaluator) findEncodedData(t *text) *encodedData {
+	if d, start := t.findEncodedRange(); d != nil && start == 0 && e.simplifyCondition(d.getLength().testAtLeast(t.length.maximum+1)) == never {
+		return d
+	}
+	return nil
+}
+
+// appendEncodedRange returns the file content after a write of data at offset, if data is the part of an encoded string
+// that follows content. Otherwise it returns nil.
+func appendEncodedRange(content *text, offset int64, data *text) *text {
+	d, start := data.findEncodedRange()
+	earlier, earlierStart := content.findEncodedRange()
+	if d == nil || start != offset || content.length.maximum != offset || offset > 0 && (earlier != d || earlierStart != 0) {
+		return nil
+	}
+	end := offset + data.length.maximum
+	return &text{isBytes: true, spans: []span{{source: data.spans[0].source, end: end}}, length: d.getLength().clampRange(0, end)}
+}
+
+// concatenateEncoded returns left+right if one is an encoded string, and the other a stock or an encoded one. Otherwise it returns nil.
+func (e *evaluator) concatenateEncoded(left, right value) value {
+	var operands [2]*encodedData
+	isBytes := false
+	for index, operand := range []value{left, right} {
+		if t, isText := operand.(*text); isText {
+			operands[index], isBytes = e.findEncodedData(t), t.isBytes
+		} else if content, _, isString := asString(operand); isString {
+			operands[index] = &encodedData{segments: []segment{{always, content}}}
+		}
+	}
+	if operands[0] == nil || operands[1] == nil || operands[0].starts == nil && operands[1].starts == nil {
+		return nil
+	}
+	joined := &encodedData{segments: slices.Concat(operands[0].segments, operands[1].segments)}
+	if suffix, _, isString := asString(right); isString {
+		first := operands[0]
+		if strings.Trim(suffix, jsonWhitespace) == "" {
+			joined.operand = first.operand
+		}
+		if rest, isSeparated := strings.CutPrefix(suffix, first.separator); first.fields != nil && isSeparated {
+			joined.separator, joined.fields = first.separator, slices.Concat(first.fields, splitStock(always, rest, first.separator))
+		}
+	}
+	result := e.newEncodedText(joined)
+	if t, isText := result.(*text); isText {
+		t.isBytes = isBytes
+	}
+	return result
+}
+
+func splitStock(isPresent condition, content, separator string) (fields []guarded) {
+	for field := range strings.SplitSeq(content, separator) {
+		fields = append(fields, guarded{isPresent, starlark.String(field)})
+	}
+	return fields
+}
+
+// exportSegments returns the content of d.
+func (x *exporter) exportSegments(d *encodedData) (pieces []string) {
+	for _, current := range d.segments {
+		if x.isPresent(guarded{condition: current.condition}) {
+			pieces = append(pieces, current.content)
+		}
+	}
+	return pieces
+}
