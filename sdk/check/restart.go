@@ -29,6 +29,8 @@ type Restart struct {
 	Interpret func(view fsview.View) error
 	// AcceptsCreate reports whether io.create accepts these arguments.
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
+	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
 	// ChangePhase, unless empty, is the argument of task.Scenario.BuildClassifier.
 	ChangePhase string
 	// ListsArguments also tells the writes of one call stack apart by their offset and data.
@@ -118,7 +120,7 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
 		options := lazy.RestartOptions{
 			AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != "", ListsArguments: restart.ListsArguments,
-			InterruptedStack: restart.interruptedStack,
+			InterruptedStack: restart.interruptedStack, SaveCheckpoint: restart.SaveCheckpoint,
 		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		if restart.Group != nil && restart.interruptedStack == "" && len(result.Failures)+len(result.Abandoned) > 0 {

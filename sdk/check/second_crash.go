@@ -52,7 +52,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 			group.isDependent = group.isDependent || len(restart.ArgumentLists) == 1
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: group.getFilter()}
-		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, Crash: crash}
+		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, SaveCheckpoint: restart.SaveCheckpoint, Crash: crash}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		outcome := restartOutcome{overlay: overlay, hasFailed: task.Always, group: group, crash: crash}
 		if group != nil && group.isDependent {

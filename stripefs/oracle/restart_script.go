@@ -7,12 +7,15 @@ import (
 	"strings"
 	"unicode"
 
+	"go.starlark.net/starlark"
+
 	"lakemoor.example/crashcut/sdk/check"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
 )
@@ -29,9 +32,23 @@ func (h *history) describeRestart(loaded *workload.Script, changePhase string) c
 	}
 	return check.Restart{
 		Function: function, ArgumentLists: argumentLists,
-		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, ChangePhase: changePhase,
+		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, SaveCheckpoint: saveSimulatedCheckpoint, ChangePhase: changePhase,
 		ListsArguments: h.replacement == nil, // On a relaxed graph, each key would get its own schedules.
 	}
+}
+
+// saveSimulatedCheckpoint is check.Restart.SaveCheckpoint.
+func saveSimulatedCheckpoint(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error {
+	rank, needsServers := new(localRank), false
+	rank.StartServer = func(int) (wire.Handler, error) {
+		needsServers = true
+		return nil, errors.ErrUnsupported
+	}
+	err := workload.SaveCheckpoint(stripefs.NewSimulatedSession(rank, simulate), positional, keywords)
+	if needsServers {
+		return errors.ErrUnsupported
+	}
+	return err
 }
 
 // classifyingRank reports each change or sync by its call site and path, together with those of the one before it.

@@ -106,6 +106,19 @@ func AcceptsCreate(positional starlark.Tuple, keywords []starlark.Tuple) bool {
 	return err == nil && layout.Validate() == nil
 }
 
+// SaveCheckpoint is io.checkpoint on session. It returns errors.ErrUnsupported if the arguments are not well formed.
+func SaveCheckpoint(session *stripefs.Session, positional starlark.Tuple, keywords []starlark.Tuple) error {
+	const name = "checkpoint"
+	methods := script.NewMethods(map[string]sessionFunction{name: callCheckpoint}, func(*starlark.Thread) *stripefs.Session { return session })
+	_, err := methods[name].(*starlark.Builtin).CallInternal(new(starlark.Thread), positional, keywords)
+	if refusal, isRefusal := errors.AsType[checkpointError](err); isRefusal {
+		return refusal
+	} else if err != nil {
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
 // newLoopMethods returns for_each and for_each_name, which in restart call their function in order.
 func newLoopMethods(io starlark.Value, reader script.Reader) starlark.StringDict {
 	callEach := func(thread *starlark.Thread, items starlark.Iterable, function *starlark.Function) (starlark.Value, error) {

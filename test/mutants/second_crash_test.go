@@ -42,7 +42,9 @@ func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
 	t.Parallel()
 	path := writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_middle_step"), "IS_SYNCED = False", "IS_SYNCED = True", 1))
 	result := runCheck(t, exitUnknown, "--run-budget", "16", path)[0]
-	if !slices.ContainsFunc(result.Unexplorable, func(entry report.Unexplorable) bool { return entry.Source == "restart" }) {
+	if !slices.ContainsFunc(result.Unexplorable, func(entry report.Unexplorable) bool {
+		return strings.HasPrefix(entry.Reason, "after a second crash")
+	}) {
 		t.Errorf("the unexplorable states are %+v, expected some for the search of restart", result.Unexplorable)
 	}
 	runCheck(t, exitPassed, path)
@@ -113,14 +115,11 @@ func TestTypeErrorOfRestartIsNoFinding(t *testing.T) {
 	runCheck(t, exitError, writeWorkload(t, "def run(io, rank): io.create('/a')\ndef restart(io): io.exists('/a') or b'' + ''\n"))
 }
 
-// Only the last step can fail, so the finding comes from a part of the search.
-func TestRestartSearchInSeveralUnits(t *testing.T) {
+// Only the last step can fail.
+func TestSecondCrashIsFoundBesideAFirstOne(t *testing.T) {
 	t.Parallel()
 	source := readRestartCase(t, "second_crash_last_step")
-	passed := runCheck(t, exitPassed, "--executions", "1", writeWorkload(t, strings.Replace(source, "# io.fsync", "io.fsync", 1)))[0]
-	if passed.Statistics.UnitCount < 5 {
-		t.Errorf("the job has %d units, expected several for its second crashes", passed.Statistics.UnitCount)
-	}
+	runCheck(t, exitPassed, "--executions", "1", writeWorkload(t, strings.Replace(source, "# io.fsync", "io.fsync", 1)))
 	findings := runCheck(t, exitFailed, writeWorkload(t, source+`    if io.reached("done") and not io.exists("/done"): fail("lost")`))[0].Findings
 	if len(findings) != 2 || (findings[0].Crash.Restart == nil) == (findings[1].Crash.Restart == nil) {
 		t.Errorf("the findings are %+v, expected one of a first crash and one of a second", findings)

@@ -108,7 +108,8 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	}
 }
 
-// confirmCandidates reproduces candidates on real servers. An assertion that none of them breaks there leaves a limit.
+// confirmCandidates reproduces candidates on real servers. An assertion that none of them breaks there may need
+// another execution. The selection of executions decides that, so it leaves a limit only if the job has had none.
 func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcrash.Candidate) {
 	isConfirmed, hasFailure := map[string]bool{}, map[string]bool{}
 	for _, candidate := range candidates {
@@ -119,6 +120,9 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 		if hasFailure[key] {
 			isConfirmed[secondcrash.GetSource(&candidate.Failure)] = true
 		}
+	}
+	if s.graph.Trace.Workload.ExecutionLimit != 1 {
+		return
 	}
 	for _, candidate := range candidates {
 		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && s.err == nil {

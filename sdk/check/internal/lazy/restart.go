@@ -21,6 +21,8 @@ const restartStepsPerCall = 100
 type RestartOptions struct {
 	// AcceptsCreate reports whether the stock io.create accepts these arguments.
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
+	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
 	// ListsChanges makes Result.Spawns hold a key for each kind of change or sync: its call site and path without digits,
 	// together with those of the change or sync before it. A sync that follows neither has no key.
 	ListsChanges bool
@@ -46,6 +48,8 @@ type restartState struct {
 	// log is nil unless Crash is still to come.
 	log        *changeLog
 	hasCrashed bool
+	// errnos holds the errors that io.attempt has handled, by their text.
+	errnos map[starlark.String]error
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
 	// interruptionTarget follows the running restart if InterruptedStack ends it, and is otherwise nil.
@@ -104,6 +108,7 @@ func (p *Program) EvaluateRestart(
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files, increments: e.increments,
 		}
 		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, argumentHashes: map[string][]uint64{}}
+		e.restart.errnos = map[starlark.String]error{}
 		indexes := make(starlark.Tuple, len(argumentLists))
 		for index := range indexes {
 			indexes[index] = starlark.MakeInt(index)
@@ -155,13 +160,11 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		isSupported = false
 	case name == "attempt" && len(positional) > 0:
 		return e.callAttempt(positional[0], positional[1:], keywords)
+	case name == "checkpoint":
+		return e.callCheckpoint(positional, keywords)
 	case name == "create" && len(positional)+len(keywords) > 1:
 		e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
-			stockKeywords := make([]starlark.Tuple, len(keywords))
-			for index, pair := range operands[len(positional):] {
-				stockKeywords[index] = pair.(starlark.Tuple)
-			}
-			e.abandonWhere(newCondition(!e.restart.AcceptsCreate(operands[:len(positional)], stockKeywords)))
+			e.abandonWhere(newCondition(!e.restart.AcceptsCreate(operands[:len(positional)], listKeywords(operands[len(positional):]))))
 			return starlark.None, nil
 		})
 	}
@@ -212,14 +215,19 @@ func (e *evaluator) callForEachInOrder(arguments []value) value {
 	})
 }
 
-// callAttempt implements io.attempt. raiseError returns from it.
+// callAttempt implements io.attempt.
 func (e *evaluator) callAttempt(function value, positional []value, keywords []starlark.Tuple) value {
+	return e.attemptFlow(func() { e.callValue(function, positional, keywords) })
+}
+
+// attemptFlow returns the text of the error with which raiseError has ended body, or None.
+func (e *evaluator) attemptFlow(body func()) value {
 	caller, outer, position := e.frame, e.restart.attemptFrame, e.position
 	defer func() { e.restart.attemptFrame = outer }()
 	attempt := &frame{depth: caller.depth, caller: caller, callPosition: position}
 	e.frame, e.restart.attemptFrame = attempt, attempt
 	result := e.joinFlows(&attempt.returnTarget, func() value {
-		e.callValue(function, positional, keywords)
+		body()
 		return starlark.None
 	})
 	e.frame, e.position = caller, position
@@ -228,14 +236,20 @@ func (e *evaluator) callAttempt(function value, positional []value, keywords []s
 
 // raiseError ends the flow with an error of the file system, which io.attempt can handle. It does not return.
 func (e *evaluator) raiseError(err error) value {
-	errno, isErrno := errors.AsType[syscall.Errno](err)
+	var handled error
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		handled = errno
+	} else if refusal, isRefusal := errors.AsType[libraryError](err); isRefusal {
+		handled = refusal
+	}
 	switch {
-	case e.restart == nil || e.restart.attemptFrame == nil || !isErrno:
+	case e.restart == nil || e.restart.attemptFrame == nil || handled == nil:
 		return e.failFlow(err.Error())
 	case e.selectSample != nil || e.enumerationLimit > 0:
 		return e.abandonFlow()
 	}
 	e.frame = e.restart.attemptFrame
-	e.jumpTo(&e.frame.returnTarget, starlark.String(errno.Error()))
+	e.restart.errnos[starlark.String(handled.Error())] = handled
+	e.jumpTo(&e.frame.returnTarget, starlark.String(handled.Error()))
 	panic(endOfFlow{})
 }

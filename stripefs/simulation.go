@@ -1,0 +1,60 @@
+package stripefs
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/record"
+)
+
+// simulation replaces the servers of a Session by a fsview.Simulator.
+type simulation struct {
+	simulate fsview.Simulator
+	// paths holds the arguments of Client.LookupPath. The ID of its result is 1 more than the index.
+	paths []string
+}
+
+// NewSimulatedSession returns a session whose calls go to simulate. Any that it cannot serve sends its requests through rank.
+func NewSimulatedSession(rank record.Rank, simulate fsview.Simulator) *Session {
+	s := NewSession(rank)
+	s.client.simulation = &simulation{simulate: simulate}
+	return s
+}
+
+// simulatedCallNames are the calls of Session and File that a simulation serves.
+var simulatedCallNames = []string{
+	"close", "create", "fsync", "fsync_dir", "mkdir", "open", "rename", "rmdir", "truncate", "unlink", "write",
+}
+
+func (s *simulation) servesCall(name string) bool {
+	return s != nil && slices.Contains(simulatedCallNames, name)
+}
+
+func (s *simulation) performCall(details *record.Call) error {
+	return wrapPathError(details.Name, details.Path, s.simulate(fsview.SimulatedCall{
+		Name: details.Name, Path: details.Path, NewPath: details.NewPath, Handle: int(details.FileID),
+		Offset: details.Offset, Data: string(details.Data),
+	}).Err)
+}
+
+func (s *simulation) lookUpPath(name string) (Entry, error) {
+	result := s.simulate(fsview.SimulatedCall{Name: "lookup", Path: name})
+	if result.Kind == disk.Absent {
+		return Entry{}, wrapPathError("lookup", name, result.Err)
+	}
+	if !slices.Contains(s.paths, name) {
+		s.paths = append(s.paths, name)
+	}
+	return Entry{ID: ID(1 + slices.Index(s.paths, name)), Kind: result.Kind, Layout: GetDefaultLayout()}, nil
+}
+
+func (s *simulation) listPath(name string) ([]string, error) {
+	result := s.simulate(fsview.SimulatedCall{Name: "list_dir", Path: name})
+	return slices.Clone(result.Names), wrapPathError("list_dir", name, result.Err)
+}
+
+func (s *simulation) readFile(file Entry, offset, length int64) ([]byte, error) {
+	result := s.simulate(fsview.SimulatedCall{Name: "read_file", Path: s.paths[file.ID-1], Offset: offset, Length: length})
+	return []byte(result.Data), result.Err
+}
