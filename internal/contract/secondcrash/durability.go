@@ -231,13 +231,10 @@ func (c *crash) testSyncs(p *durabilityPass, change *changelog.Change) (_ task.C
 		return p.testSynced(change, change.Object)
 	}
 	isSynced, deadline := p.testSynced(change, change.Entries[0].Directory)
-	other := change.Entries[0].Node // The fsync of a new file forces its creation.
-	if isMove(change) {
-		other = change.Entries[1].Directory
-	} else if len(change.Entries) > 1 || other.Kind != disk.File || !c.guarantees.OrdersDirectory {
+	if !isMove(change) {
 		return isSynced, deadline
 	}
-	isOtherSynced, otherDeadline := p.testSynced(change, other)
+	isOtherSynced, otherDeadline := p.testSynced(change, change.Entries[1].Directory)
 	if c.guarantees.OrdersDirectory {
 		return p.Or(isSynced, isOtherSynced), min(deadline, otherDeadline)
 	}
