@@ -164,12 +164,11 @@ func (e *Evaluation) decideLeaves(domain guard.Guard) {
 	var rejected []guard.Guard
 	isUndecided := false
 	for _, leaf := range leaves {
-		answer := guard.Unknown
-		if budget := e.solverBudget; isUndecided { // The evaluation cannot pass any more, so it only looks for easy failures.
-			answer = solver.Solve(leaf.Guard, budget/64, nil)
-		} else {
-			answer = solver.Solve(leaf.Guard, budget, nil)
+		budget := e.solverBudget
+		if isUndecided { // The evaluation cannot pass any more, so it only looks for easy failures.
+			budget /= 64
 		}
+		answer := solver.Solve(leaf.Guard, budget, nil)
 		if answer == guard.Unknown && leaf.Failure != nil {
 			leaf.Failure, leaf.Limit = nil, &task.LimitError{Reason: solverBudgetReason, Source: GetSource(leaf.Failure)}
 		}
