@@ -28,6 +28,8 @@ const (
 
 	// One workload in brokenInterval has a bug, and one in restartInterval a restart function that writes.
 	brokenInterval, restartInterval = 5, 5
+	// With Options.Coordinated, those intervals are these for a restart and for ranks that coordinate through files.
+	coordinatedRestartInterval, coordinationInterval = 2, 5
 	// resubmissionShare is the share of workloads that are an edited copy of another.
 	resubmissionShare = 0.3
 	minimumSteps      = 2
@@ -49,6 +51,8 @@ type Options struct {
 	Scale int `json:"scale"`
 	// WithoutRestarts leaves out the patterns with a restart function, and so gives the nights of 36b1068.
 	WithoutRestarts bool `json:"without_restarts,omitempty"`
+	// Coordinated gives half of the workloads a restart, and lets a fifth coordinate through files.
+	Coordinated bool `json:"coordinated,omitempty"`
 }
 
 // Workload is one script of a night.
@@ -82,10 +86,10 @@ type generator struct {
 	options  Options
 	random   *rand.Rand
 	patterns []Pattern
-	// remainingPatterns holds the patterns to draw next, by HasRestart. Drawing without replacement puts every pattern in a night.
-	remainingPatterns map[bool][]Pattern
-	restartCount      int
-	measurer          measurer
+	// remainingPatterns holds the patterns to draw next, by category. Drawing without replacement puts every pattern in a night.
+	remainingPatterns               map[Category][]Pattern
+	restartCount, coordinationCount int
+	measurer                        measurer
 }
 
 // Generate returns the workloads of a night, in submission order. It is a function of options.
@@ -93,11 +97,11 @@ func Generate(options Options) ([]Workload, error) {
 	if options.Count < 1 || options.Scale < 1 {
 		return nil, fmt.Errorf("count (%d) and scale (%d) must be at least 1", options.Count, options.Scale)
 	}
-	patterns, err := ListPatterns()
+	patterns, err := listAllPatterns()
 	if err != nil {
 		return nil, err
 	}
-	g := generator{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), patterns: patterns, remainingPatterns: map[bool][]Pattern{}}
+	g := generator{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), patterns: patterns, remainingPatterns: map[Category][]Pattern{}}
 	drafts := make([]draft, options.Count)
 	for index := range drafts {
 		// Drafts are in size order, so a copy of the previous one keeps the distribution.
@@ -108,6 +112,9 @@ func Generate(options Options) ([]Workload, error) {
 		}
 		if drafts[index].pattern.HasRestart {
 			g.restartCount++
+		}
+		if drafts[index].pattern.Coordinates {
+			g.coordinationCount++
 		}
 	}
 	g.random.Shuffle(len(drafts), func(i, j int) { drafts[i], drafts[j] = drafts[j], drafts[i] })
@@ -125,19 +132,25 @@ func drawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-// drawPattern returns the pattern of the index-th draft. Those with a restart are spread evenly over the sizes.
+// drawPattern returns the pattern of the index-th draft. Each category is spread evenly over the sizes.
 func (g *generator) drawPattern(index int) Pattern {
-	hasRestart := !g.options.WithoutRestarts && g.restartCount < (index+restartInterval/2)/restartInterval
-	remaining := g.remainingPatterns[hasRestart]
+	isDue := func(count, interval int) bool { return count < (index+interval/2)/interval }
+	category := Category{HasRestart: isDue(g.restartCount, restartInterval)}
+	if g.options.Coordinated {
+		category.HasRestart = isDue(g.restartCount, coordinatedRestartInterval)
+		category.Coordinates = isDue(g.coordinationCount, coordinationInterval)
+	}
+	category.HasRestart = category.HasRestart && !g.options.WithoutRestarts
+	remaining := g.remainingPatterns[category]
 	if len(remaining) == 0 {
 		for _, pattern := range g.patterns {
-			if pattern.HasRestart == hasRestart {
+			if pattern.Category == category {
 				remaining = append(remaining, slices.Repeat([]Pattern{pattern}, cmp.Or(patternWeights[pattern.Name], defaultWeight))...)
 			}
 		}
 		g.random.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
 	}
-	g.remainingPatterns[hasRestart] = remaining[1:]
+	g.remainingPatterns[category] = remaining[1:]
 	return remaining[0]
 }
 
@@ -171,11 +184,13 @@ func (g *generator) drawDraft(index int) (draft, error) {
 			return size.CallCount <= target.CallCount
 		})
 	}
-	maximize(&parameters.Ranks, 1, min(maximumRanks*g.options.Scale, scaledRankLimit))
+	minimumRanks := result.pattern.getMinimumRanks()
+	maximize(&parameters.Ranks, minimumRanks, min(maximumRanks*g.options.Scale, scaledRankLimit))
 	if index < g.options.Count-1 {
 		feasibleCount := sort.SearchInts(rankCounts, parameters.Ranks+1)
 		// The larger of two draws: long traces come from many ranks more often than from many steps.
 		parameters.Ranks = rankCounts[max(g.random.IntN(feasibleCount), g.random.IntN(feasibleCount))]
+		parameters.Ranks = max(parameters.Ranks, minimumRanks)
 	}
 	maximize(&parameters.Writes, 1, drawElement(g.random, writeCounts))
 	maximize(&parameters.Steps, minimumSteps, max(minimumSteps, target.CallCount/parameters.Ranks/2))
@@ -268,9 +283,18 @@ func (g *generator) finishDraft(index int, draft draft) (Workload, error) {
 	}
 }
 
-// GenerateForms returns the correct form and every broken form of each pattern, with the same parameters.
+// GenerateForms returns the correct form and every broken form of each of ListPatterns, with the same parameters.
 func GenerateForms(parameters Parameters) ([]Workload, error) {
-	patterns, err := ListPatterns()
+	return generateForms(parameters, false)
+}
+
+// GenerateCoordinatedForms is GenerateForms for the patterns whose ranks coordinate through files.
+func GenerateCoordinatedForms(parameters Parameters) ([]Workload, error) {
+	return generateForms(parameters, true)
+}
+
+func generateForms(parameters Parameters, coordinates bool) ([]Workload, error) {
+	patterns, err := listAllPatterns()
 	if err != nil {
 		return nil, err
 	}
@@ -278,7 +302,7 @@ func GenerateForms(parameters Parameters) ([]Workload, error) {
 	var workloads []Workload
 	for _, pattern := range patterns {
 		for _, bug := range append([]Bug{{}}, pattern.Bugs...) {
-			if parameters.Ranks < bug.MinimumRanks {
+			if pattern.Coordinates != coordinates || parameters.Ranks < max(bug.MinimumRanks, pattern.getMinimumRanks()) {
 				continue
 			}
 			parameters.Bug = bug.Name

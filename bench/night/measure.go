@@ -63,6 +63,13 @@ func (m *measurer) newIO(rank int) starlark.Value {
 		define(name, 0, returnZero)
 	}
 	define("sha256", 0, func(starlark.Tuple) (starlark.Value, error) { return starlark.String(strings.Repeat("0", 64)), nil })
+	define("exists", 0, func(starlark.Tuple) (starlark.Value, error) { return starlark.True, nil })
+	define("attempt", 1, func(starlark.Tuple) (starlark.Value, error) {
+		if rank > 0 { // Rank 0 wins every race.
+			return starlark.String("file exists"), nil
+		}
+		return starlark.None, nil
+	})
 	define("write", 1, countBytes)
 	define("read", 1, m.getData)
 	define("pattern", 0, m.getData)

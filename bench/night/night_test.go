@@ -66,6 +66,26 @@ func TestNightHasTheLabsShape(t *testing.T) {
 
 func hasRestart(workload Workload) bool { return strings.Contains(workload.Script, "def restart(") }
 
+func coordinatesRanks(workload Workload) bool {
+	_, err := patternFiles.ReadFile("coordination_patterns/" + workload.Pattern + ".star")
+	return err == nil
+}
+
+func TestCoordinatedNightHasItsShares(t *testing.T) {
+	restartCount, coordinationCount := 0, 0
+	for _, workload := range generateNight(t, Options{Seed: 1, Count: 100, Scale: 1, Coordinated: true}) {
+		if hasRestart(workload) {
+			restartCount++
+		}
+		if coordinatesRanks(workload) && workload.Parameters.Ranks > 1 {
+			coordinationCount++
+		}
+	}
+	if restartCount < 48 || restartCount > 53 || coordinationCount < 19 || coordinationCount > 22 {
+		t.Errorf("%d workloads have a restart and %d coordinate, expected about 50 and 20", restartCount, coordinationCount)
+	}
+}
+
 func TestAFifthOfANightHasARestart(t *testing.T) {
 	workloads := generateNight(t, Options{Seed: 1, Count: 100, Scale: 1})
 	if count := len(workloads) - len(slices.DeleteFunc(workloads, hasRestart)); count < 19 || count > 22 {
@@ -73,13 +93,18 @@ func TestAFifthOfANightHasARestart(t *testing.T) {
 	}
 }
 
-func TestNightWithoutRestartsIsThatOfTheRelease(t *testing.T) {
-	hash := sha256.New()
-	for _, workload := range generateNight(t, Options{Seed: 7, Count: 20, Scale: 1, WithoutRestarts: true}) {
-		hash.Write([]byte(workload.Script))
-	}
-	if actual := hex.EncodeToString(hash.Sum(nil)); actual != "aa702a899d2e369c0c80b133d8000ba0e4fe5a235c465e7c6b5deb571cf7ce36" {
-		t.Errorf("the scripts have the hash %s, which is not that of 36b1068", actual)
+func TestNightsOfEarlierReleasesAreReproducible(t *testing.T) {
+	for withoutRestarts, expected := range map[bool]string{
+		true:  "aa702a899d2e369c0c80b133d8000ba0e4fe5a235c465e7c6b5deb571cf7ce36", // 36b1068
+		false: "75059f2e96afff2ef1f646a85c4d12990055cf43ad5a792c4b6e1f8b196e3c72", // 71c2008
+	} {
+		hash := sha256.New()
+		for _, workload := range generateNight(t, Options{Seed: 7, Count: 20, Scale: 1, WithoutRestarts: withoutRestarts}) {
+			hash.Write([]byte(workload.Script))
+		}
+		if actual := hex.EncodeToString(hash.Sum(nil)); actual != expected {
+			t.Errorf("with WithoutRestarts %v, the scripts have the hash %s, expected %s", withoutRestarts, actual, expected)
+		}
 	}
 }
 

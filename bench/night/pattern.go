@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -14,7 +15,7 @@ import (
 //go:embed prelude.star
 var prelude string
 
-//go:embed patterns/*.star restart_patterns/*.star
+//go:embed patterns/*.star restart_patterns/*.star coordination_patterns/*.star
 var patternFiles embed.FS
 
 // defaultWeight is the relative frequency of a pattern that is not in patternWeights.
@@ -30,9 +31,21 @@ var bugDeclaration = regexp.MustCompile(`(?m)^# bug (\w+)(?: ranks>=(\d+))?:`)
 type Pattern struct {
 	Name string
 	Bugs []Bug
-	// HasRestart marks the patterns of restart_patterns, whose restart function writes.
-	HasRestart bool
-	source     string
+	Category
+	source string
+}
+
+// Category is the properties of a pattern that a night has fixed shares of.
+type Category struct {
+	// HasRestart means that a restart function writes, and Coordinates that the ranks coordinate through files.
+	HasRestart, Coordinates bool
+}
+
+func (c Category) getMinimumRanks() int {
+	if c.Coordinates {
+		return 2
+	}
+	return 1
 }
 
 // Bug is one broken form of a pattern.
@@ -42,8 +55,14 @@ type Bug struct {
 	MinimumRanks int
 }
 
-// ListPatterns returns the embedded patterns in name order, those with a restart last.
+// ListPatterns returns the patterns whose ranks do not coordinate through files, those with a restart last.
 func ListPatterns() ([]Pattern, error) {
+	patterns, err := listAllPatterns()
+	return slices.DeleteFunc(patterns, func(pattern Pattern) bool { return pattern.Coordinates }), err
+}
+
+// listAllPatterns returns the embedded patterns in the order of their paths.
+func listAllPatterns() ([]Pattern, error) {
 	paths, err := fs.Glob(patternFiles, "*/*.star")
 	if err != nil {
 		return nil, err
@@ -55,7 +74,8 @@ func ListPatterns() ([]Pattern, error) {
 			return nil, err
 		}
 		pattern := Pattern{Name: strings.TrimSuffix(path.Base(file), ".star"), source: string(source)}
-		pattern.HasRestart = path.Dir(file) == "restart_patterns"
+		pattern.HasRestart = strings.Contains(pattern.source, "\ndef restart(")
+		pattern.Coordinates = path.Dir(file) == "coordination_patterns"
 		for _, match := range bugDeclaration.FindAllStringSubmatch(pattern.source, -1) {
 			minimumRanks, err := strconv.Atoi(cmp.Or(match[2], "1"))
 			if err != nil {

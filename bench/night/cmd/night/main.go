@@ -44,11 +44,14 @@ func newGenerateCommand() *cobra.Command {
 	command.Flags().IntVar(&options.Scale, "scale", 1, "factor on calls, bytes and ranks; 10 gives up to 20,000 calls, 1 GiB and 256 ranks")
 	command.Flags().BoolVar(&usesRealData, "real-data", false, "write data that a trace must store in full")
 	command.Flags().BoolVar(&options.WithoutRestarts, "without-restarts", false, "leave out the restart functions, as 36b1068 did")
+	command.Flags().BoolVar(&options.Coordinated, "coordinated", false,
+		"give half of the workloads a restart, and let a fifth coordinate through files")
 	return command
 }
 
 func newFormsCommand() *cobra.Command {
 	parameters := night.Parameters{Label: "forms"}
+	var isCoordinated bool
 	command := &cobra.Command{
 		Use:   "forms DIRECTORY",
 		Short: "Write the correct form and every broken form of each pattern, at one size",
@@ -57,7 +60,11 @@ func newFormsCommand() *cobra.Command {
 			if min(parameters.Ranks, parameters.Steps-1, parameters.Writes, parameters.TransferSize) < 1 {
 				return errors.New("--steps must be at least 2, and --ranks, --writes and --transfer-size at least 1")
 			}
-			workloads, err := night.GenerateForms(parameters)
+			generateForms := night.GenerateForms
+			if isCoordinated {
+				generateForms = night.GenerateCoordinatedForms
+			}
+			workloads, err := generateForms(parameters)
 			if err != nil {
 				return err
 			}
@@ -70,6 +77,7 @@ func newFormsCommand() *cobra.Command {
 	command.Flags().IntVar(&parameters.TransferSize, "transfer-size", 6000, "bytes per transfer")
 	command.Flags().IntVar(&parameters.StripeCount, "stripe-count", 10, "stripes per file")
 	command.Flags().IntVar(&parameters.StripeSize, "stripe-size", 4096, "bytes per stripe")
+	command.Flags().BoolVar(&isCoordinated, "coordinated", false, "write the patterns that coordinate through files")
 	return command
 }
 
