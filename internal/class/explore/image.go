@@ -16,6 +16,7 @@ import (
 
 // ImageJudge runs a program on whole images, and branches only on the cut.
 type ImageJudge struct {
+	program  task.Program
 	explorer *explorer
 	builder  *image.Builder
 	// crashed is the current image, and disks are its disks.
@@ -53,8 +54,8 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 	builder := image.NewBuilder(graph)
 	crashed := builder.Build(graph.NewSet())
 	return &ImageJudge{
-		explorer: newExplorer(engine, program, make([]disk.Disk, len(graph.Trace.Servers)), 0),
-		builder:  builder, crashed: crashed, disks: crashed.GetDisks(), engine: engine, oracleRuns: map[digest.Hash]oracleRun{},
+		program: program, explorer: newExplorer(engine, program, make([]disk.Disk, len(graph.Trace.Servers)), 0),
+		builder: builder, crashed: crashed, disks: crashed.GetDisks(), engine: engine, oracleRuns: map[digest.Hash]oracleRun{},
 		outcomes: map[string]Outcome{}, cuts: map[guard.Guard][]Rejection{},
 	}
 }
@@ -64,8 +65,11 @@ func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
 // twice, and returns branch.ErrNondeterministic if the calls differ. A failure has only its layer,
 // damage and file. Equal outcomes usually share their memory, which the caller must not modify.
 func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
-	isRepeated := j.imageCount%repeatInterval == 0
-	j.imageCount++
+	if j.imageCount++; j.imageCount%repeatInterval == 1 {
+		if err := j.verifyDeterminism(state); err != nil {
+			return nil, err
+		}
+	}
 	j.builder.Rebuild(j.crashed, state)
 	x := j.explorer
 	x.restartProgram(j.disks)
@@ -79,7 +83,7 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
 		return slices.ContainsFunc(tables, func(table string) bool { return slices.Contains(recoveryTables, table) })
 	}
 	key := j.builder.HashChangedImage(state, j.crashed)
-	if known, exists := j.oracleRuns[key]; exists && isShared && !isRepeated && !usesRecoveryTable(known.tables) {
+	if known, exists := j.oracleRuns[key]; exists && isShared && !usesRecoveryTable(known.tables) {
 		return known.outcome, nil
 	}
 	if err := x.runPhases(x.rules.RecoveryCount, len(x.phases)); err != nil {
@@ -89,18 +93,27 @@ func (j *ImageJudge) JudgeImage(state persistence.Set) (Outcome, error) {
 	if isShared && !usesRecoveryTable(run.tables) {
 		j.oracleRuns[key] = run
 	}
-	if isRepeated {
-		expectedDigest := x.programDigest
+	return run.outcome, nil
+}
+
+// verifyDeterminism runs the program twice on the image of state, each time with a new engine. Which impossible paths an
+// engine prunes depends on all that it has solved before, so only engines with equal histories make equal runs.
+func (j *ImageJudge) verifyDeterminism(state persistence.Set) error {
+	var digests [2]uint64
+	for index := range digests {
 		j.builder.Rebuild(j.crashed, state)
+		engine := branch.NewEngine(guard.NewTable(j.engine.Table.GetGraph()))
+		x := newExplorer(engine, j.program, make([]disk.Disk, len(j.disks)), 0)
 		x.restartProgram(j.disks)
 		if err := x.runProgram(); err != nil {
-			return nil, err
+			return err
 		}
-		if x.programDigest != expectedDigest {
-			return nil, fmt.Errorf("two replays of one image differ: %w", branch.ErrNondeterministic)
-		}
+		digests[index] = x.programDigest
 	}
-	return run.outcome, nil
+	if digests[0] != digests[1] {
+		return fmt.Errorf("two replays of one image differ: %w", branch.ErrNondeterministic)
+	}
+	return nil
 }
 
 func (j *ImageJudge) describeOutcome(x *explorer) Outcome {
