@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -48,6 +49,19 @@ def check(io):
 var stoppingPointerScript = strings.NewReplacer(`io.expect("/preview`, `io.exists("/preview`, `step, 0, "preview")`, `step) or fail("none")`).
 	Replace(pointerScript)
 
+// writeRisks writes to risks.txt the rules of all findings of the job that "check" runs with arguments.
+func (w *workspace) writeRisks(arguments ...string) {
+	w.Helper()
+	directory, rules := w.TempDir(), ""
+	w.runCommand(1, append([]string{"check", "--skip-fix-tests", "--witness-directory", directory}, arguments...)...)
+	paths, err := filepath.Glob(filepath.Join(directory, "*.witness"))
+	w.requireSuccess(err)
+	for _, path := range paths {
+		rules += w.runCommand(0, "accept", path).stdout
+	}
+	w.writeFile("risks.txt", rules)
+}
+
 func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 	for name, test := range map[string]struct{ source, old, replacement string }{
 		"pointer one step early": {pointerScript, "lead = 0", "lead = 1"},
@@ -57,15 +71,11 @@ func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
 			w.writeFile("a.star", test.source)
-			var risks strings.Builder
-			for _, found := range w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings {
-				risks.WriteString(found.ID + " 2999-01-01 The preview is optional.\n")
-			}
-			w.writeFile("risks.txt", risks.String())
+			w.writeRisks("a.star")
 			w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
 			w.writeFile("a.star", strings.Replace(test.source, test.old, test.replacement, 1))
 			result := w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
-			w.requireSubstrings(result.stderr, " is now ")
+			w.requireSubstrings(result.stdout, "no rule assumes")
 			w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--engine", "explicit")
 		})
 	}
@@ -87,12 +97,11 @@ def check(io):
 `
 	w := newWorkspace(t)
 	w.writeFile("a.star", source)
-	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
-	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 Step 0 is recomputed.\n")
+	w.writeRisks("a.star")
 	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
 	for _, condition := range []string{"step > 1", "False"} {
 		w.writeFile("a.star", strings.Replace(source, "step > 0", condition, 1))
-		w.requireSubstrings(w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt").stderr, " is now ")
+		w.requireSubstrings(w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt").stdout, "no rule assumes")
 	}
 }
 
@@ -113,8 +122,7 @@ def check(io):
 `
 	w := newWorkspace(t)
 	w.writeFile("a.star", source)
-	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
-	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 Part 0 is recomputed.\n")
+	w.writeRisks("a.star")
 	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 	w.writeFile("a.star", strings.Replace(source, "rank > 0", "False", 1))
 	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")

@@ -168,14 +168,14 @@ func TestBaselineAndAcceptedRisks(t *testing.T) {
 	monday := w.parseReports(w.readFile("monday.jsonl"), 1)[0]
 	findingID := monday.Findings[0].ID
 
-	w.writeFile("risks", findingID+" 2999-01-01 scratch data\n")
+	w.writeFile("risks", monday.Findings[0].Assumptions[0]+" 2999-01-01 scratch data\n")
 	w.requireText(w.runCommand(0, "check", "in/model.star", "--accepted-risks", "risks", "--baseline", "monday.jsonl").stdout,
 		"ACCEPTED model", findingID+" [application, known, accepted]", "scratch data", "power loss on")
 	accepted := w.runCommand(0, "check", "in/model.star", "--accepted-risks", "risks", "--json").stdout
 	if w.requireText(accepted, `"accepted_risks"`); w.encodeResults(w.parseReports(accepted, 1)...) != w.encodeResults(monday) {
 		t.Error("an accepted risk changed the states or the findings")
 	}
-	w.writeFile("risks", findingID+" 2001-01-01 scratch data\n")
+	w.writeFile("risks", monday.Findings[0].Assumptions[0]+" 2001-01-01 scratch data\n")
 	w.writeFile("empty.jsonl", "")
 	w.requireText(w.runCommand(1, "check", "in/model.star", "--accepted-risks", "risks", "--baseline", "empty.jsonl").stdout, "expired after 2001-01-01", "[application, new]")
 

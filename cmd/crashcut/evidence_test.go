@@ -50,16 +50,16 @@ func TestVerifyDistinguishesFixesFromWeakerChecks(t *testing.T) {
 	for script, edits := range map[string][]edit{
 		markedScript: {
 			{[]string{"step == 0", "True"}, "fixed:"},
-			{[]string{"io.mark", "step == 0 and io.mark"}, "the unmarked label saved 1"},
-			{[]string{`require_file("/b")`, "", "io.mark", "io.barrier(); io.mark"}, "the check differs"},
+			{[]string{"io.mark", "step == 0 and io.mark"}, "mark saved 1"},
+			{[]string{`require_file("/b")`, "", "io.mark", "io.barrier(); io.mark"}, "workload, check"},
 		},
 		strings.Replace(journalScript, "ASSERTION", assertion, 1): {
 			{[]string{removal, sync}, "fixed:"},
-			{[]string{assertion, ""}, "differs in more than its writes and syncs"},
+			{[]string{assertion, ""}, "workload, restart"},
 		},
 		strings.Replace(journalScript, "ASSERTION", "def check(io):\n    if io.exists('/journal'): return\n"+assertion, 1): {
 			{[]string{removal, `file = io.open("/data"); io.fsync(file); ` + removal}, "fixed:"},
-			{[]string{"def restart", "def unused"}, "restart was deleted"},
+			{[]string{"def restart", "def unused"}, "workload, restart"},
 		},
 	} {
 		t.Run("", func(t *testing.T) {

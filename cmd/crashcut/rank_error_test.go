@@ -48,10 +48,15 @@ func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
 			if len(findings) != 2 {
 				t.Fatalf("%d findings, expected one for the error of each of 2 ranks", len(findings))
 			}
+			if name != "one racing call" { // No ordering is known to prevent a call of fail.
+				w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--witness-directory", "witnesses")
+				w.requireText(w.runCommand(2, "accept", "witnesses/a."+findings[0].ID+".witness").stderr, "no ordering assumption")
+				return
+			}
 			const entrySuffix = " 2999-01-01 The job is submitted again.\n"
-			w.writeFile("risks.txt", findings[0].GetAcceptanceID()+entrySuffix)
+			w.writeFile("risks.txt", findings[0].Assumptions[0]+entrySuffix)
 			w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
-			w.writeFile("risks.txt", findings[0].GetAcceptanceID()+entrySuffix+findings[1].GetAcceptanceID()+entrySuffix)
+			w.writeFile("risks.txt", findings[0].Assumptions[0]+entrySuffix+findings[1].Assumptions[0]+entrySuffix)
 			w.writeFile("moved.star", "# A comment.\n"+delayedRanksScript+strings.ReplaceAll(statements, "\n", "\n\n"))
 			w.runCommand(0, "check", "moved.star", "--skip-fix-tests", "--accepted-risks", "risks.txt", "--seed", "7")
 		})
@@ -67,7 +72,7 @@ func TestAcceptedRaceCoversNoFurtherError(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("a.star", source)
 	found := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings[0]
-	w.writeFile("risks.txt", found.GetAcceptanceID()+" 2999-01-01 The log is optional.\n")
+	w.writeFile("risks.txt", found.Assumptions[0]+" 2999-01-01 The log is optional.\n")
 	w.runCommand(0, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 	w.writeFile("a.star", source+"    else:\n        io.create('/a/state')\n")
 	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
@@ -82,7 +87,7 @@ func TestDataInTheMessageOfARankErrorChangesNoID(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("a.star", source)
 	findings := w.parseReports(w.runCommand(1, "check", "a.star", "--json", "--skip-fix-tests").stdout, 1)[0].Findings
-	if len(findings) != 1 || !findings[0].IsAmbiguous {
-		t.Errorf("the findings are %+v, expected one that needs its Acceptance ID", findings)
+	if len(findings) != 1 {
+		t.Errorf("the findings are %+v, expected one", findings)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestStatusPrintsTheAcceptanceID(t *testing.T) {
+func TestStatusPrintsTheAssumptions(t *testing.T) {
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("sets.star", `def run(io, rank):
@@ -17,6 +17,6 @@ def check(io):
         fail("a file exists")
 `)
 	jobID := strings.TrimSpace(w.runCommand(0, "submit", "--detach", "sets.star").stdout)
-	w.requireText(w.runCommand(1, "wait", "--json", jobID).stdout, "acceptance_id")
-	w.requireText(w.runCommand(0, "status", "--json", jobID).stdout, "acceptance_id")
+	w.requireText(w.runCommand(1, "wait", "--json", jobID).stdout, "assumptions")
+	w.requireText(w.runCommand(0, "status", "--json", jobID).stdout, "assumptions")
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -43,9 +42,8 @@ func (w *workspace) requireSubstrings(text string, expected ...string) {
 func TestAcceptanceCoversOnlyWhatWasAccepted(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeHelperScript("a.star")
-	var accepted report.Report
-	w.requireSuccess(json.Unmarshal([]byte(w.runCommand(1, "check", "a.star", "--json").stdout), &accepted))
-	w.writeFile("risks.txt", accepted.Findings[0].ID+" 2999-01-01 recomputed\n0123456789ab 2999-01-01 obsolete\n")
+	w.writeRisks("a.star")
+	w.writeFile("risks.txt", w.readFile("risks.txt")+"0123456789ab 2999-01-01 obsolete\n")
 
 	w.writeHelperScript("near_identical.star", "def ", "# moved\n\ndef ", "hello", "other data")
 	for _, engine := range []string{"classes", "explicit"} {
@@ -65,18 +63,20 @@ func TestFixedNeedsEvidence(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeHelperScript("a.star")
 	w.writeFile("baseline.json", w.runCommand(1, "check", "a.star", "--json", "--witness-directory", "witnesses").stdout)
-	w.writeHelperScript("a.star", "False", "True")
+	w.writeHelperScript("a.star", `publish_file(io, "/scratch", False)`, "")
+	w.requireSubstrings(w.runCommand(0, "verify", w.findWitness("witnesses"), "--workload", "a.star").stdout, "absent: ", "changed: workload")
+	w.writeHelperScript("a.star", "if is_synced", "if True")
 	w.requireSubstrings(w.runCommand(0, "check", "a.star", "--baseline", "baseline.json").stdout, "[application, fixed]")
 	otherModel := w.runCommand(0, "check", "a.star", "--baseline", "baseline.json", "--model", "ext4-journal")
-	w.requireSubstrings(otherModel.stdout, "[application, unverified]", "the persistence model differs")
+	w.requireSubstrings(otherModel.stdout, "[application, absent]", "persistence model")
 
 	runOnlyScript, _, _ := strings.Cut(sharedHelperScript, "def check")
 	w.writeFile("a.star", runOnlyScript)
 	withoutCheck := w.runCommand(0, "check", "a.star", "--baseline", "baseline.json")
-	w.requireSubstrings(withoutCheck.stdout, "[application, unverified]", "the check was deleted", "the workload has no check")
+	w.requireSubstrings(withoutCheck.stdout, "[application, absent]", "changed: check", "the workload has no check")
 	witnesses, err := os.ReadDir(w.getPath("witnesses"))
 	w.requireSuccess(err)
-	w.requireSubstrings(w.runCommand(3, "verify", "witnesses/"+witnesses[0].Name(), "--workload", "a.star").stdout, "inconclusive")
+	w.requireSubstrings(w.runCommand(3, "verify", "witnesses/"+witnesses[0].Name(), "--workload", "a.star").stdout, "absent: ")
 }
 
 func TestEveryInputIsAccountedFor(t *testing.T) {
@@ -116,7 +116,7 @@ func TestTriageFlagsChangeNoResult(t *testing.T) {
 	}
 	w.writeFile("baseline.json", w.runCommand(1, "check", "a.star", "--json").stdout)
 	expected := w.parseReports(w.readFile("baseline.json"), 1)[0]
-	w.writeFile("risks.txt", expected.Findings[0].ID+" 2999-01-01 recomputed\n")
+	w.writeRisks("a.star")
 	if actual := runJob(0, "--baseline", "baseline.json", "--accepted-risks", "risks.txt"); w.encodeResults(actual) != w.encodeResults(expected) {
 		t.Errorf("the result with a baseline and accepted risks is\n%s\nexpected\n%s", w.encodeResults(actual), w.encodeResults(expected))
 	}

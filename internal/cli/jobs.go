@@ -162,7 +162,6 @@ func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
 	if isJSON {
 		var failures error
 		for _, current := range jobs {
-			current.Report.Findings = current.Report.ListPrintedFindings()
 			failures = errors.Join(failures, json.NewEncoder(output).Encode(jsonStatus{current.Report, current.ReplacedBy}))
 		}
 		return failures

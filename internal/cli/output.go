@@ -23,6 +23,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/triage"
 	"lakemoor.example/crashcut/internal/result/web"
 	"lakemoor.example/crashcut/internal/result/witness"
+	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // witnessParallelism is the number of jobs whose witnesses are written at once.
@@ -66,12 +67,8 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)
 	}
-	if unused := r.risks.ListUnusedIDs(batch.Causes); len(unused) > 0 && slices.ContainsFunc(batch.Reports, r.risks.HasUnacceptedFinding) &&
-		!slices.ContainsFunc(batch.Reports, r.risks.IsAcceptancePending) {
-		printError(r, fmt.Errorf("note: these accepted risks match no finding, perhaps because their IDs have changed: %s", strings.Join(unused, ", ")))
-	}
-	for _, replacement := range r.risks.ListReplacements(batch.Reports) {
-		printError(r, fmt.Errorf("note: the accepted risk %s; replace the ID if that is the bug that was accepted", replacement))
+	for _, note := range r.risks.ListNotes(batch.Reports) {
+		fmt.Fprintln(r, "crashcut: note:", terminal.EscapeLines(note))
 	}
 	if r.flags.witnessDirectory != "" {
 		r.assignWitnessNames(jobs)
@@ -217,12 +214,13 @@ func (r *reporter) writeWitness(ctx context.Context, blobs web.Blobs, current ap
 // jsonReport adds to a report what depends on the flags. States and findings stay as they are.
 type jsonReport struct {
 	report.Report
-	// Changes maps finding IDs to new, known, fixed or unverified.
+	// Changes maps finding IDs to their marks.
 	Changes       map[string]triage.Change `json:"changes,omitempty"`
 	AcceptedRisks []jsonRisk               `json:"accepted_risks,omitempty"`
 }
 
 type jsonRisk struct {
+	FindingID string `json:"finding_id"`
 	triage.Risk
 	// UncheckedStates counts the states that have no verdict past the failure of the finding.
 	UncheckedStates report.Count `json:"unchecked_states"`
@@ -249,10 +247,10 @@ func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) e
 				}
 			}
 		}
-		line.Findings = jobReport.ListPrintedFindings()
 		for _, finding := range jobReport.Findings {
-			if risk, exists := batch.Risks.FindRisk(jobReport.GetAcceptance(finding)); exists {
-				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{risk, finding.FailedStates})
+			risks, _ := batch.Risks.MatchFinding(finding)
+			for _, risk := range risks {
+				line.AcceptedRisks = append(line.AcceptedRisks, jsonRisk{finding.ID, risk, finding.FailedStates})
 			}
 		}
 		failures = errors.Join(failures, encoder.Encode(line))

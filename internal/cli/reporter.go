@@ -34,7 +34,7 @@ func (f *reportFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.witnessDirectory, "witness-directory", "", "write NAME.FINDING_ID.witness for each finding to `DIR`")
 	flags.StringVar(&f.junitPath, "junit", "", "also write JUnit XML to `FILE`")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a self-contained web page with timelines to `FILE`")
-	flags.StringVar(&f.risksPath, "accepted-risks", "", "`FILE` of findings that do not fail the run, one 'FINDING_ID YYYY-MM-DD REASON' per line")
+	flags.StringVar(&f.risksPath, "accepted-risks", "", "`FILE` of orderings to assume, one 'RULE YYYY-MM-DD REASON' per line")
 	flags.StringVar(&f.baselinePath, "baseline", "", "mark findings as new, known or fixed against the --json output in `FILE`")
 	if flags.Lookup("config") != nil {
 		flags.StringVar(&f.baselineBatch, "baseline-batch", "", "the same against the earlier batch `NAME`")

@@ -61,6 +61,7 @@ Exit status, the first that applies:
 		newStatesCommand(),
 		newReplayCommand(),
 		newVerifyCommand(),
+		newAcceptCommand(),
 		newWebCommand(),
 		newTraceCommand(),
 		newImportCommand(),

@@ -33,7 +33,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify WITNESS [--target FILE]",
 		Short: "Test whether another build fixes a finding",
 		Long: "Record the workload of a witness again with another build, with the same seed and disks, and judge\n" +
-			"every state. The result is fixed (exit status 0), still failing (1) or inconclusive (3, or 5 after an error).",
+			"every state. The result is fixed (exit status 0), absent (0 with the same check and settings, else 3),\n" +
+			"still failing (1) or inconclusive (3, or 5 after an error).",
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("witness"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -119,17 +120,24 @@ func selectUnmarkedLabels(recorded *trace.Trace, labels []string) report.Coverag
 	return report.CoverageEntry{Kind: report.UnmarkedLabels, Items: slices.DeleteFunc(labels, isMarked)}
 }
 
-// describeVerification says "fixed" only on evidence. A change that renames a function gives the same
-// bug another ID, so the absence of the witness's ID proves nothing. earlier has the witness's configuration.
-func describeVerification(expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks) (string, exitStatus) {
-	subject, reason := "finding "+expected.ID, triage.ExplainMissingEvidence(expected, earlier, current)
+// describeVerification relates current to expected. earlier has the witness's configuration.
+func describeVerification(
+	expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks,
+) (string, exitStatus) {
+	subject, absence := "finding "+expected.ID, triage.ExplainAbsence(expected, earlier, current)
 	switch {
-	case triage.HasFinding(current, expected):
+	case triage.HasCause(current.Summary, expected):
 		return "still failing: " + subject + " is present", exitFailed
 	case risks.GetVerdict(current) == report.VerdictFailed:
 		return "still failing: " + subject + " was not found, but states fail under another ID, perhaps for the same cause", exitFailed
-	case reason != "":
-		return "inconclusive: " + subject + " was not found, but " + reason, exitIncomplete
+	case absence.Change == triage.Undetermined:
+		return "inconclusive: " + subject + " was not found, but " + absence.Reason, exitIncomplete
+	case absence.Change == triage.Fixed:
+		return "fixed: " + subject + " is gone, and every state was judged", exitPassed
 	}
-	return "fixed: " + subject + " is gone, and every state was judged", exitPassed
+	status := exitIncomplete
+	if absence.HasSameCriteria {
+		status = exitPassed
+	}
+	return "absent: no state has " + subject + "; " + absence.Reason, status
 }

@@ -19,6 +19,8 @@ type SecondCrashes struct {
 	Witnesses []RestartWitness
 	// Limit, unless nil, applies to all other such states.
 	Limit *task.LimitError
+	// Assumptions exclude all first crashes that fail in the class engine, whose findings may divide them differently.
+	Assumptions []string
 }
 
 // RestartWitness is the first crash of a finding of a restart.

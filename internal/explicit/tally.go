@@ -69,6 +69,9 @@ func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdi
 		if err != nil {
 			return err
 		}
+		if len(t.secondCrashes.Assumptions) > 0 {
+			confirmed.Assumptions = t.secondCrashes.Assumptions
+		}
 		t.summary.Merge(report.Summary{Findings: report.Findings{confirmed}})
 	}
 	t.explanations = slices.Insert(t.explanations, index, x)
@@ -128,11 +131,6 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 			examples = []finding.Example{{Cause: *cause}}
 		}
 		partial.Files = finding.SelectFiles(t.graph, examples, []task.Failure{failures[key]}, t.persistNodes)
-		if cause := key.explanation.Cause; cause != nil {
-			// A state shows only its first failure, which can hide that of any later file.
-			files := append(finding.ListLaterFiles(t.graph, *cause), partial.Files...)
-			partial.IsAmbiguous = finding.IsAmbiguous(t.graph, failures[key], []finding.Cause{*cause}, files)
-		}
 		t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 	}
 	for limit, limitCount := range limitCounts {

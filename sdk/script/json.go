@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -54,13 +55,16 @@ func decodeJSON(
 	}
 	decoded, err := libraryDecode.CallInternal(thread, positional, keywords)
 	switch {
-	case err != nil || json.Valid([]byte(text)):
+	case len(positional) == 0, err == nil && json.Valid([]byte(text)):
 		return decoded, err
 	case fallback != nil:
 		return fallback, nil
 	}
-	return nil, errors.New("json.decode: the input is not valid JSON")
+	return nil, invalidJSONError{cmp.Or(err, errors.New("json.decode: the input is not valid JSON"))}
 }
+
+// invalidJSONError is a verdict on data, like a call of fail.
+type invalidJSONError struct{ error }
 
 // JSONModule is the predeclared module json.
 var JSONModule = func() *starlarkstruct.Module {

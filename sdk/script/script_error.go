@@ -15,10 +15,12 @@ var getSignaturePattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^function \w+ (?:accepts |missing \d+ argument|got an unexpected keyword|got multiple values)`)
 })
 
-// IsInterpreterError reports whether err, the result of a Starlark call, comes from neither fail nor the file system.
+// IsInterpreterError reports whether err, the result of a Starlark call, comes from neither fail, the file system
+// nor the rejection of a text by json.decode.
 func IsInterpreterError(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)
-	if _, isErrno := errors.AsType[syscall.Errno](err); isPathError || isErrno {
+	_, isInvalidJSON := errors.AsType[invalidJSONError](err)
+	if _, isErrno := errors.AsType[syscall.Errno](err); isPathError || isErrno || isInvalidJSON {
 		return false
 	}
 	evalError, isEvalError := errors.AsType[*starlark.EvalError](err)

@@ -21,7 +21,7 @@ const (
 // layers holds prefixes of paths below internal/. A package is in the layer of its longest prefix, and imports
 // only that layer and earlier ones. The prefixes without a slash are the packages in which two stages meet.
 var layers = []string{
-	"base/", "result/report", "job/sandbox", "job/process", "job", "model/", "input/script", "input/suite", "result/finding",
+	"base/", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/", "input/script", "input/suite", "result/finding",
 	"class/", "contract/", "class/selection",
 	"job/protocol", "count/", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
 }

@@ -80,8 +80,7 @@ func TestAcceptedFindingMasksNoOther(t *testing.T) {
 			t.Fatalf("%s: the findings are %+v, expected one of a first crash and a masked one of /state", name, findings)
 		}
 		runCrashcut(t, exitFailed, "replay", filepath.Join(directory, "workload."+findings[maskedIndex].ID+".witness"))
-		risks := findings[1-maskedIndex].ID + " 2999-12-31 Informational.\n"
-		output := runCrashcut(t, exitFailed, "check", "--accepted-risks", writeTemporaryFile(t, risks), path)
+		output := runCrashcut(t, exitFailed, "check", "--accepted-risks", writeRisks(t, findings[1-maskedIndex]), path)
 		if !strings.Contains(output, "states with no verdict past this failure") {
 			t.Errorf("%s: the report does not count the unchecked states:\n%s", name, output)
 		}
@@ -98,10 +97,10 @@ func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
 	for expected, current := range map[string]string{
 		"known": source,
 		// The check cannot continue past the error of read_file.
-		"unverified": strings.NewReplacer(
+		"undetermined": strings.NewReplacer(
 			truncation, `io.rename("/status", "/hidden"); io.fsync_dir("/"); status = io.open("/hidden")`,
 			`io.write(status, 0, "idle")`, `io.rename("/hidden", "/status")`).Replace(source),
-		"fixed": strings.Replace(source, `io.write(state, 0, io.pattern("new", 8192))`, "pass", 1),
+		"absent": strings.Replace(source, `io.write(state, 0, io.pattern("new", 8192))`, "pass", 1),
 	} {
 		output := runCrashcut(t, exitFailed, "check", "--json", "--baseline", baselinePath, writeWorkload(t, current))
 		if !strings.Contains(output, `"`+id+`":"`+expected+`"`) {
@@ -112,7 +111,7 @@ func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
 
 func TestTypeErrorOfRestartIsNoFinding(t *testing.T) {
 	t.Parallel()
-	runCheck(t, exitError, writeWorkload(t, "def run(io, rank): io.create('/a')\ndef restart(io): io.exists('/a') or b'' + ''\n"))
+	runCheck(t, exitError, writeWorkload(t, "def run(io, rank): io.create('/a')\ndef restart(io): io.exists('/a') and b'' + ''\n"))
 }
 
 // Only the last step can fail.

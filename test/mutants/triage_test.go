@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/mutants/overlay"
 )
@@ -19,8 +20,9 @@ func writeVariant(t *testing.T, name string, replacements ...string) string {
 	return writeWorkload(t, strings.NewReplacer(replacements...).Replace(readFile(t, getTriagePath(name))))
 }
 
-func writeRisk(t *testing.T, id string) string {
-	return writeTemporaryFile(t, id+" 2999-01-01 accepted\n")
+func writeRisks(t *testing.T, found report.Finding) string {
+	const suffix = " 2999-01-01 accepted\n"
+	return writeTemporaryFile(t, strings.Join(found.Assumptions, suffix)+suffix)
 }
 
 func TestVerifiedFixRepeatsNoSideEffect(t *testing.T) {
@@ -76,13 +78,10 @@ func TestCausePairsRelatedCalls(t *testing.T) {
 func TestAcceptanceCoversNoOtherMistakeOfAnApplication(t *testing.T) {
 	t.Parallel()
 	accepted := requireOneFinding(t, getTriagePath("shared_id_access_time"))
-	risksPath := writeRisk(t, accepted.ID)
+	risksPath := writeRisks(t, accepted)
 	runCheck(t, exitPassed, getTriagePath("shared_id_access_time"), "--seed", "5", "--accepted-risks", risksPath)
 	for _, replacements := range [][]string{{`0, "access time"`, `8192, "payment"`}, {"done", "committed"}, {"/db", "/db2"}} {
 		runCheck(t, exitFailed, writeVariant(t, "shared_id_access_time", replacements...), "--accepted-risks", risksPath)
-	}
-	if accepted.GetFormerID() != "3dbd9720c9ce" {
-		t.Errorf("former ID %s, expected that of engine version 3", accepted.GetFormerID())
 	}
 	for _, name := range []string{"shared_id_numbered_files", "independent_expectations"} {
 		if findings := runCheck(t, exitFailed, getTriagePath(name))[0].Findings; len(findings) != 2 || slices.Equal(findings[0].Files, findings[1].Files) {
@@ -108,6 +107,11 @@ func TestAcceptanceCoversNoOtherBugAtOneDiskCall(t *testing.T) {
 	}
 	if a, b := findings[0], findings[1]; a.ID == b.ID || a.CauseID != b.CauseID {
 		t.Errorf("IDs %s and %s with the causes %s and %s, expected two IDs and one cause", a.ID, b.ID, a.CauseID, b.CauseID)
+	}
+	for index, found := range findings {
+		if other := findings[1-index].Assumptions; assumption.NewRules(found.Assumptions...).ImpliesAll(other) {
+			t.Errorf("the rules %q imply %q", found.Assumptions, other)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type cause struct {
 	examples []example
 	guards   []guard.Guard
 	failures []task.Failure
+	// lower is the union of the failures of lower levels, which other causes explain.
+	lower guard.Guard
 }
 
 func (e *explainer) buildFinding(c *cause) *report.Finding {
@@ -55,11 +57,7 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 	if result.Comparison != nil {
 		result.Comparison.ReadFiles = finding.ListReadFiles(c.failures)
 	}
-	causes := []finding.Cause{c.first.Cause}
-	for _, x := range examples {
-		causes = append(causes, x.Cause)
-	}
-	result.IsAmbiguous = finding.IsAmbiguous(e.graph, c.first.failure, causes, result.Files)
+	result.Assumptions = e.listAssumptions(c)
 	return &result
 }
 
@@ -223,7 +221,7 @@ func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Exa
 	added.Cause.Second = e.findOwnRepair(added, e.table.Or(e.images.knownClass, e.images.unexplored))
 	id := finding.GetID(e.graph, added.failure, found.Cause)
 	if e.causes[id] == nil {
-		e.causes[id] = &cause{first: example{found, added.failure}}
+		e.causes[id] = &cause{first: example{found, added.failure}, lower: e.lower}
 	}
 	c := e.causes[id]
 	e.addExample(c, added)

@@ -72,6 +72,8 @@ type explainer struct {
 	// solverStepLimit is 0, or the step count of table at which totalSolverStepBudget ends.
 	solverStepLimit int64
 
+	// lower is the union of the leaves of the levels that have been explained.
+	lower  guard.Guard
 	causes map[string]*cause
 	limits map[task.LimitError][]guard.Guard
 }
@@ -97,9 +99,9 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 			levels[getLevel(leaf)] = append(levels[getLevel(leaf)], leaf)
 		}
 	}
-	failed := guard.False
+	e.lower = guard.False
 	for _, leaves := range levels {
-		failed = table.Or(failed, e.explainLevel(leaves, failed))
+		e.lower = table.Or(e.lower, e.explainLevel(leaves, e.lower))
 	}
 	e.mergeCauses()
 
@@ -118,7 +120,7 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 		condition := table.Or(e.limits[limit]...)
 		unexplored = table.Or(unexplored, condition)
 		// A failure takes precedence, so a limit that only failing pairs reach has no state and needs no projection.
-		if e.solver.Solve(table.And(condition, failed.Not()), e.limitStepBudget(solverStepBudget), nil) != guard.Unsatisfiable {
+		if e.solver.Solve(table.And(condition, e.lower.Not()), e.limitStepBudget(solverStepBudget), nil) != guard.Unsatisfiable {
 			explanation.Categories = append(explanation.Categories, Category{Limit: &limit})
 			states, _ := p.projectClass(condition)
 			roots = append(roots, states)

@@ -37,7 +37,7 @@ func (e *explainer) explainRemainder(
 				before, after, atomicNodes = after, before, append(atomicNodes, before, after)
 			}
 			edges = e.table.And(e.buildEdges(layer, before, after, class), e.assumeSync(layer, before, class))
-		case before != after && ordering.Kind == report.Atomicity && layer == task.Application && !g.Trace.KeepsFormerFindings:
+		case before != after && ordering.Kind == report.Atomicity && layer == task.Application:
 			edges, atomicNodes = e.excludeOpenInterval(ordering, class), append(atomicNodes, max(before, after))
 		default:
 			return others
@@ -92,7 +92,7 @@ func (e *explainer) excludeOpenInterval(ordering finding.Cause, class guard.Guar
 
 // shrinkWithinLeaf drops from the witness of x an unrelated update between atomicNodes, which the edges have completed.
 func (e *explainer) shrinkWithinLeaf(leaf explore.Leaf, x finding.Example, atomicNodes []persistence.Node) finding.Example {
-	if !e.graph.Trace.KeepsFormerFindings && e.sharesFile(atomicNodes, x.Cause.Second) {
+	if e.sharesFile(atomicNodes, x.Cause.Second) {
 		x.Witness, x.Cause = finding.Explain(e.graph, x.Witness, func(set persistence.Set) bool { return e.table.Evaluate(leaf.Guard, set) })
 	}
 	return x

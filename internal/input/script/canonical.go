@@ -44,20 +44,13 @@ func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
 
 // ListReachableStrings returns the string literals of the statements that FormatReachableCode covers, in no particular order.
 // It omits docstrings and messages.
-func (s *Script) ListReachableStrings(names ...string) []string { return s.listStrings(names, true) }
-
-// ListAllReachableStrings is ListReachableStrings with docstrings and messages.
-func (s *Script) ListAllReachableStrings(names ...string) []string {
-	return s.listStrings(names, false)
-}
-
-func (s *Script) listStrings(names []string, omitsMessages bool) (literals []string) {
+func (s *Script) ListReachableStrings(names ...string) (literals []string) {
 	for statement := range s.findReachableStatements(names) {
 		syntax.Walk(statement, func(node syntax.Node) bool {
 			if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == syntax.STRING {
 				literals = append(literals, literal.Value.(string))
 			}
-			return !omitsMessages || !isDocumentation(node) && !isCallOf(node, "fail")
+			return !isDocumentation(node) && !isCallOf(node, "fail")
 		})
 	}
 	return literals

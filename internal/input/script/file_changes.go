@@ -12,37 +12,48 @@ var changeMethods = []string{"close", "fsync", "fsync_dir", "mkdir", "rename", "
 
 // OmitFileChanges returns s without the statements that do nothing but change or sync files. What remains has each
 // read, each call of fail and their conditions.
-func (s *Script) OmitFileChanges() *Script {
+func (s *Script) OmitFileChanges() *Script { return s.omitCalls(changeMethods) }
+
+// OmitSynchronization returns s without the statements that do nothing but sync or wait at a barrier.
+func (s *Script) OmitSynchronization() *Script {
+	return s.omitCalls([]string{"barrier", "close", "fsync", "fsync_dir"})
+}
+
+func (s *Script) omitCalls(methods []string) *Script {
 	result := &Script{main: s.main, files: map[string]*file{}}
 	result.indexWriters = sync.OnceValue(result.findWriters)
 	for name, f := range s.files {
-		result.files[name] = &file{name, &syntax.File{Stmts: s.filterBlock(f, f.tree.Stmts)}, f.lines}
+		result.files[name] = &file{name, &syntax.File{Stmts: s.filterBlock(methods, f, f.tree.Stmts)}, f.lines}
 	}
 	return result
 }
 
-// filterBlock returns a copy of block without its file changes. A final pass statement preserves its span.
-func (s *Script) filterBlock(f *file, block []syntax.Stmt) (filtered []syntax.Stmt) {
+// filterBlock returns a copy of block without its calls of methods. A final pass statement preserves its span.
+func (s *Script) filterBlock(methods []string, f *file, block []syntax.Stmt) (filtered []syntax.Stmt) {
 	if len(block) == 0 {
 		return nil
 	}
 	for _, statement := range block {
-		if s.isFileChange(f, statement) {
+		if s.hasOnlyCalls(methods, f, statement) || isPass(statement) && slices.Contains(methods, "barrier") {
 			continue
 		}
 		switch original := statement.(type) {
 		case *syntax.DefStmt:
 			copied := *original
-			copied.Body, statement = s.filterBlock(f, original.Body), &copied
+			copied.Body, statement = s.filterBlock(methods, f, original.Body), &copied
+			if slices.Contains(methods, "barrier") {
+				discardUnusedHandles(&copied, copied.Body)
+				copied.Body = s.filterBlock(append(slices.Clip(methods), "open"), f, copied.Body)
+			}
 		case *syntax.ForStmt:
 			copied := *original
-			copied.Body, statement = s.filterBlock(f, original.Body), &copied
+			copied.Body, statement = s.filterBlock(methods, f, original.Body), &copied
 		case *syntax.WhileStmt:
 			copied := *original
-			copied.Body, statement = s.filterBlock(f, original.Body), &copied
+			copied.Body, statement = s.filterBlock(methods, f, original.Body), &copied
 		case *syntax.IfStmt:
 			copied := *original
-			copied.True, copied.False, statement = s.filterBlock(f, original.True), s.filterBlock(f, original.False), &copied
+			copied.True, copied.False, statement = s.filterBlock(methods, f, original.True), s.filterBlock(methods, f, original.False), &copied
 		}
 		filtered = append(filtered, statement)
 	}
@@ -59,13 +70,13 @@ func listMethodOperands(expression syntax.Expr, methodNames ...string) []syntax.
 	return nil
 }
 
-// isFileChange reports whether statement is a call of one of changeMethods, or a branch or loop with only such calls,
+// hasOnlyCalls reports whether statement is a call of one of methods, or a branch or loop with only such calls,
 // and has no other side effect.
-func (s *Script) isFileChange(f *file, statement syntax.Stmt) bool {
+func (s *Script) hasOnlyCalls(methods []string, f *file, statement syntax.Stmt) bool {
 	var operands []syntax.Expr
 	switch statement := statement.(type) {
 	case *syntax.ExprStmt:
-		operands = listMethodOperands(statement.X, changeMethods...)
+		operands = listMethodOperands(statement.X, methods...)
 		// A tested fix may open the file that it syncs.
 		if len(listMethodOperands(statement.X, "fsync")) == 2 && listMethodOperands(operands[1], "open") != nil {
 			operands = append(operands[:1], listMethodOperands(operands[1], "open")...)
@@ -78,6 +89,35 @@ func (s *Script) isFileChange(f *file, statement syntax.Stmt) bool {
 	isImpure := func(operand syntax.Expr) bool {
 		return !s.isPure(f, &syntax.DefStmt{Def: syntax.Start(statement)}, operand, nil)
 	}
-	hasOtherEffect := func(inner syntax.Stmt) bool { return !s.isFileChange(f, inner) }
+	hasOtherEffect := func(inner syntax.Stmt) bool { return !isPass(inner) && !s.hasOnlyCalls(methods, f, inner) }
 	return len(operands) > 0 && !slices.ContainsFunc(operands, isImpure) && !slices.ContainsFunc(slices.Concat(listBlocks(statement)...), hasOtherEffect)
+}
+
+func isPass(statement syntax.Stmt) bool {
+	branch, isBranch := statement.(*syntax.BranchStmt)
+	return isBranch && branch.Token == syntax.PASS
+}
+
+// discardUnusedHandles replaces each "NAME = io.open(...)" in block by the call, if function has no other use of NAME.
+func discardUnusedHandles(function *syntax.DefStmt, block []syntax.Stmt) {
+	for index, statement := range block {
+		for _, inner := range listBlocks(statement) {
+			discardUnusedHandles(function, inner)
+		}
+		assignment, isAssignment := statement.(*syntax.AssignStmt)
+		if !isAssignment || listMethodOperands(assignment.RHS, "open") == nil {
+			continue
+		}
+		handle, occurrenceCount := assignment.LHS, 0
+		syntax.Walk(function, func(node syntax.Node) bool {
+			name, isName := node.(*syntax.Ident)
+			if own, isVariable := handle.(*syntax.Ident); isName && isVariable && name.Name == own.Name {
+				occurrenceCount++
+			}
+			return true
+		})
+		if occurrenceCount == 1 {
+			block[index] = &syntax.ExprStmt{X: assignment.RHS}
+		}
+	}
 }

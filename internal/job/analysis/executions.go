@@ -113,7 +113,8 @@ func executeExecutionUnit(
 func (a executionArguments) wrapResult(result job.Result) job.Result {
 	for index, found := range result.Summary.Findings {
 		if id := a.FindingIDs[found.ID]; id != "" {
-			result.Summary.Findings[index] = report.Finding{ID: id, OtherIDs: []string{found.ID}, FailedStates: found.FailedStates, Files: found.Files}
+			result.Summary.Findings[index] = found.GetContribution(id)
+			result.Summary.Findings[index].OtherIDs = []string{found.ID}
 		}
 	}
 	result = result.WrapUnits(a.wrapUnit)

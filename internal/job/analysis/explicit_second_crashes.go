@@ -40,7 +40,7 @@ func executeExplicitRoot(ctx context.Context, spec job.Spec, tracePath string, e
 		return job.Result{}, err
 	}
 	var root job.Unit
-	if searched.Witnesses != nil || searched.Limit != nil {
+	if searched.Witnesses != nil || searched.Limit != nil || searched.Assumptions != nil {
 		hash, err := environment.PutBlob(ctx, codec.MustMarshal(searched))
 		if err != nil {
 			return job.Result{}, err
@@ -72,6 +72,7 @@ func searchSecondCrashes(
 	})
 	for _, found := range classes.Findings {
 		if !isRestartFinding(found) {
+			searched.Assumptions = append(searched.Assumptions, found.Assumptions...)
 			continue
 		}
 		crash, err := graph.DecodeCrash(*found.Crash)

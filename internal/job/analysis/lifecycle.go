@@ -74,6 +74,7 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 	for _, found := range result.Findings {
 		isSame := func(known explain.Category) bool { return known.Finding != nil && known.Finding.ID == found.ID }
 		if slices.ContainsFunc(explanation.Categories, isSame) {
+			u.extendFinding(explanation, report.Finding{ID: found.ID, Assumptions: found.Assumptions})
 			continue
 		}
 		if found.Crash == nil || len(found.Orderings) == 0 {
@@ -88,16 +89,17 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 		}
 	}
 	for _, damage := range result.Damage {
-		u.addFiles(explanation, damage.ID, damage.Files)
+		u.extendFinding(explanation, damage)
 	}
 	return nil
 }
 
-// addFiles adds files to the finding with findingID, whether or not it is confirmed.
-func (u *classUnit) addFiles(explanation *explain.Explanation, findingID string, files []string) {
+// extendFinding adds the files and assumptions of added to the finding with its ID, whether or not it is confirmed.
+func (u *classUnit) extendFinding(explanation *explain.Explanation, added report.Finding) {
 	addTo := func(found *report.Finding) {
-		if found != nil && found.ID == findingID {
-			found.Files = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Files, files))))
+		if found != nil && found.ID == added.ID {
+			found.Files = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Files, added.Files))))
+			found.Assumptions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Assumptions, added.Assumptions))))
 		}
 	}
 	for _, category := range explanation.Categories {

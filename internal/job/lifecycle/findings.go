@@ -17,9 +17,7 @@ import (
 
 // addFinding records a finding, and marks its layer as failed.
 func (s *search) addFinding(found report.Finding) {
-	if found.FormerID == "" || found.Crash.Restart != nil { // Otherwise the ID is that of a call of the first trace.
-		finding.BindToWorkload(s.graph.Trace, &found)
-	}
+	finding.BindToWorkload(s.graph.Trace, &found)
 	if s.hasFinding(found.ID) {
 		return
 	}
@@ -188,7 +186,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if !s.admitFailure(second.firstCrash, second.scenario, found) {
 		return
 	}
-	if second.scenario.BuildClassifier != nil && !s.graph.Trace.KeepsFormerFindings {
+	if second.scenario.BuildClassifier != nil {
 		damage := report.Summary{Findings: s.result.Damage}
 		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files}}})
 		s.result.Damage = damage.Findings

@@ -139,9 +139,9 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 			if found.Layer != string(task.Application) {
 				continue
 			}
-			finding.SeparateAmbiguousFinding(m.graph.Trace, &found, m.known)
 			if index := slices.IndexFunc(m.known, func(known report.Finding) bool { return m.isConsequence(found, known) }); index >= 0 {
 				found.ID = m.known[index].ID
+				m.result.Damage = append(m.result.Damage, report.Finding{ID: found.ID, Assumptions: found.Assumptions})
 			} else {
 				found.Crash.Restart = &report.Restart{SkippedSources: slices.Clone(m.skippedSources)}
 				m.known, m.result.Findings = append(slices.Clip(m.known), found), append(m.result.Findings, found)
@@ -154,9 +154,6 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 
 // isConsequence reports whether found has the call at fault of known. One line of a shared function can write unrelated files.
 func (m *maskedSearch) isConsequence(found, known report.Finding) bool {
-	if found.IsAmbiguous && !known.IsAmbiguous {
-		return false
-	}
 	first := found.Orderings[0].First
 	return known.ID == found.ID || slices.ContainsFunc(known.Orderings, func(ordering report.Ordering) bool {
 		return finding.AreCopies(m.graph.Trace, ordering.First, first)

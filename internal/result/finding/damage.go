@@ -82,7 +82,7 @@ func ListMissingNodes(g *persistence.Graph, x Example, fails func(persistence.Se
 
 // newComparison returns nil unless a restart function can spread the damage of x to other files.
 func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
-	if g.Trace.KeepsFormerFindings || !runsRestart(g.Trace, failure.Layer) {
+	if !runsRestart(g.Trace, failure.Layer) {
 		return nil
 	}
 	comparison := &report.Comparison{}

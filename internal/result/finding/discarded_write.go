@@ -16,7 +16,7 @@ func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Exa
 	t := g.Trace
 	missing, present := x.Cause.splitNodes()
 	deadline, repair := GetCall(g, failure.Layer, present), GetCall(g, failure.Layer, missing)
-	if failure.Layer != task.Application || t.KeepsFormerFindings || deadline == nil ||
+	if failure.Layer != task.Application || deadline == nil ||
 		!slices.ContainsFunc(t.Servers, func(server trace.Server) bool { return persistence.ExposesStaleData(server.Model) }) ||
 		!IsProcessKill(g, x.Witness) {
 		return x.Cause

@@ -179,7 +179,7 @@ func (s *shrinker) findRepairingNode() []persistence.Node {
 	}
 	fails := func(index int) bool { return s.fails(addNodes(s.graph, s.witness, nodes[:index+1]...)) }
 	// With many ranks, the scan can miss the short interval around a barrier that separates the failures of two steps.
-	if index := s.findBarrierEnd(nodes); index >= 0 && !s.graph.Trace.KeepsFormerFindings && !fails(index) {
+	if index := s.findBarrierEnd(nodes); index >= 0 && !fails(index) {
 		nodes = nodes[:index+1]
 	}
 	index := findFirstPass(len(nodes), fails)

@@ -29,9 +29,6 @@ var messageSubject = regexp.MustCompile(`^[^:]*:\d+: \w+:? (/[^\s:,]*)`)
 // If a failure does not name its file, the result has those of which the witnesses lack a change that matters. The file that
 // the check read last counts only if it is one of them, or if a call of a cause has left it incomplete.
 func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failure, dependencies []persistence.Node) []string {
-	if g.Trace.KeepsFormerFindings {
-		return selectFormerFiles(g, examples, failures, dependencies)
-	}
 	var files []string
 	var uncertain []task.Failure
 	for _, failure := range failures {

@@ -6,6 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -46,6 +47,7 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 		Expected:       failure.Expected,
 		Recovered:      failure.Recovered,
 		Crash:          &crash,
+		Assumptions:    []string{assumption.None},
 	}
 	AssignIDs(g, failure, examples[0].Cause, &result)
 	result.Files = SelectFiles(g, examples, []task.Failure{failure}, nil)

@@ -252,16 +252,3 @@ func TestFailureBetweenTwoClientCallsBlamesTheReturnedCall(t *testing.T) {
 		t.Errorf("fix %q, expected the prefix %q", result.Fix, expected)
 	}
 }
-
-func TestOnlyAMissingSyncIsUnambiguousBesideACompiledRestart(t *testing.T) {
-	b := newTraceBuilder(1, 10)
-	b.System.ProgramPath = "/program"
-	events := b.addSave(0, trace.None, "run", "main.go")
-	g := b.buildGraph(t)
-	for kind, isExpected := range map[report.OrderingKind]bool{report.Order: false, report.Atomicity: true} {
-		cause := Cause{kind, getFirstPersistNode(g, events.write), getFirstPersistNode(g, events.rename)}
-		if IsAmbiguous(g, task.Failure{Layer: task.Application}, []Cause{cause}, nil) != isExpected {
-			t.Errorf("IsAmbiguous for the kind %s is not %t", kind, isExpected)
-		}
-	}
-}

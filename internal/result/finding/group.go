@@ -37,7 +37,7 @@ func GetSites(g *persistence.Graph, layer task.Layer, node persistence.Node) Sit
 }
 
 func newSites(t *trace.Trace, layer task.Layer, inner, outer int32, filePath string) Sites {
-	if layer == task.Application && !t.KeepsFormerFindings && (outer == trace.None || t.Sites[outer].Line == 0) {
+	if layer == task.Application && (outer == trace.None || t.Sites[outer].Line == 0) {
 		return Sites{inner, outer, GetPathPattern(filePath)}
 	}
 	return Sites{inner: inner, outer: outer}

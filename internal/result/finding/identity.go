@@ -11,23 +11,20 @@ import (
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
 // identity holds the fields of report.Finding with these names; see journal/finding-identity.md.
-type identity struct{ id, causeID, formerID, engine4ID, siteID string }
+type identity struct{ id, causeID, siteID string }
 
 // AssignIDs gives found the IDs of failure and cause.
 func AssignIDs(g *persistence.Graph, failure task.Failure, cause Cause, found *report.Finding) {
 	i := getIdentity(g, failure, cause)
-	found.ID, found.CauseID, found.FormerID, found.Engine4ID = i.id, i.causeID, i.formerID, ""
+	found.ID, found.CauseID = i.id, i.causeID
 	if found.SiteID = ""; runsRestart(g.Trace, failure.Layer) {
 		found.SiteID = i.siteID
-	}
-	found.FileCallsHash = hashFileCalls(g, failure, cause)
-	if !report.IsSameSite(i.engine4ID, i.id) {
-		found.Engine4ID = i.engine4ID
 	}
 }
 
@@ -48,13 +45,13 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 	o, prefix := resolveCause(g, failure.Layer, cause), []string{string(failure.Layer), failure.Damage}
 	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
 		result := identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
-		result.id = bindScope(g.Trace, result.id, []string{formatRaceSide(g.Trace)})
+		result.id = bindScope(result.id, []string{formatRaceSide(g.Trace)})
 		return result
 	}
 	if failure.Layer == task.Application {
 		result := identifyApplicationCause(g, o, prefix)
 		result.id = bindRestart(g.Trace, result.id)
-		if failure.Damage == DamageRankError && !g.Trace.KeepsFormerFindings {
+		if failure.Damage == DamageRankError {
 			return bindRankError(g.Trace, result)
 		}
 		return result
@@ -64,7 +61,7 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 
 // bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.
 func bindRestart(t *trace.Trace, id string) string {
-	return bindScope(t, id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
+	return bindScope(id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
 }
 
 // workloadChange is what an ID retains of a client call.
@@ -100,14 +97,16 @@ func bindCause(t *trace.Trace, causeID string) identity {
 }
 
 // BindToWorkload derives the ID of found, which was built from the trace of a restart, from the workload of t.
+// Its assumptions then apply only to restarts.
 func BindToWorkload(t *trace.Trace, found *report.Finding) {
-	found.ID, found.Engine4ID = bindCause(t, found.GetFormerID()).id, ""
+	found.Assumptions = assumption.MoveToRestart(found.Assumptions)
+	found.ID = bindCause(t, found.GetCauseID()).id
 	// Each first crash leaves other files for the restart to write, so their paths would split one mistake.
-	if found.SiteID != "" && !t.KeepsFormerFindings {
-		found.ID, found.Engine4ID = bindCause(t, found.SiteID).id, found.ID
+	if found.SiteID != "" {
+		found.ID = bindCause(t, found.SiteID).id
 	}
-	if found.IsAmbiguous = false; found.Layer == string(task.Application) {
-		found.ID = bindScope(t, found.ID, script.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
+	if found.Layer == string(task.Application) {
+		found.ID = bindScope(found.ID, script.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
 	}
 }
 
@@ -133,28 +132,19 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 	getPattern := findConstantNames(t).getPattern
 	role, s := selectFaultySide(g, o)
 	if s.event == nil {
-		identifyCheck := func(code string) identity {
-			return bindCause(t, hashFields(prefix, []string{digest.HashBytes(t.Checker).String(), code}))
-		}
-		result, former := identifyCheck(source.FormatUndocumentedCode("check")), identifyCheck(source.FormatReachableCode("check"))
-		if result == former || t.KeepsFormerFindings {
-			return former
-		}
-		result.formerID, result.engine4ID = former.causeID, former.id
-		return result
+		check := []string{digest.HashBytes(t.Checker).String(), source.FormatUndocumentedCode("check")}
+		return bindCause(t, hashFields(prefix, check))
 	}
 	if !hasSourceLine(t, s.call) {
 		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
-		hashPaths := func(getPath func(side, *trace.Trace) string, convert func(string) string) string {
-			paths := []string{convert(getPath(o.first, t)), convert(getPath(o.second, t)) + o.getEarlyStructure()}
+		hashPaths := func(convert func(string) string) string {
+			paths := []string{convert(o.first.getPublishedPath(t)), convert(o.second.getPublishedPath(t)) + o.getEarlyStructure()}
 			return hashFields(prefix, o.listFunctions(), paths)
 		}
 		getBasePattern := func(filePath string) string { return path.Base(GetPathPattern(filePath)) }
 		return identity{
-			id:        hashPaths(side.getPublishedPath, getPattern),
-			causeID:   hashPaths(side.getPublishedPath, getBasePattern),
-			formerID:  hashPaths(side.getFinalPath, GetPathPattern),
-			engine4ID: hashPaths(side.getFinalPath, findEngine4ConstantNames(t).getPattern),
+			id:      hashPaths(getPattern),
+			causeID: hashPaths(getBasePattern),
 		}
 	}
 	return identifyCall(t, o, prefix, role, s.call)
@@ -170,7 +160,7 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	frames := t.Sites[call.Site].ListFrames()
 	siteCount, equalSiteCount := countEarlierSites(t, call)
 	formerPosition, position := fmt.Sprint(siteCount), fmt.Sprint(equalSiteCount)
-	if equalSiteCount > 0 && !t.KeepsFormerFindings {
+	if equalSiteCount > 0 {
 		position += " equal" // The number alone can be the formerPosition of another line, and so give its ID.
 	}
 	describeSite := func(frames []trace.Site, position string) []string {
@@ -188,12 +178,9 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	enclosing := frames[:countEnclosingFrames(t, o, frames)]
 	offset := source.FormatConstantOffset(frames[0])
 	commit, _ := findCommitCall(t, all[slices.IndexFunc(all, func(index int) bool { return &t.Calls[index] == call })])
-	hashCall := func(position string, names constantNames) string {
-		context := []string{offset, "", ""}
-		if commit != nil {
-			context[1], context[2] = commit.Name, names.getPattern(commit.Path)
-		}
-		return hashFields(describeSite(frames, position), context, listPathPatterns(t, faulty, names.getPattern))
+	getPattern, context := findConstantNames(t).getPattern, []string{offset, "", ""}
+	if commit != nil {
+		context[1], context[2] = commit.Name, getPattern(commit.Path)
 	}
 	// A function of a loaded file is shared between programs. Those of unrelated main files often have equal names.
 	program := path.Base(enclosing[len(enclosing)-1].File)
@@ -201,15 +188,13 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
 	}
 	result := identity{
-		id:        hashCall(position, findConstantNames(t)),
-		causeID:   hashFields(describeSite(enclosing, position), []string{offset, program}),
-		formerID:  hashFields(describeSite(frames, formerPosition), listPathPatterns(t, all, GetPathPattern)),
-		engine4ID: hashCall(formerPosition, findEngine4ConstantNames(t)),
-		siteID:    hashFields(describeSite(frames, formerPosition)),
+		id:      hashFields(describeSite(frames, position), context, listPathPatterns(t, faulty, getPattern)),
+		causeID: hashFields(describeSite(enclosing, position), []string{offset, program}),
+		siteID:  hashFields(describeSite(frames, formerPosition)),
 	}
 	if role == earlyRole && o.first.event != nil {
 		changes, _ := listOvertakenChanges(t, call)
-		result.id = bindScope(t, result.id, changes)
+		result.id = bindScope(result.id, changes)
 	}
 	return result
 }
@@ -244,7 +229,7 @@ func countEarlierSites(t *trace.Trace, call *trace.Call) (siteCount, equalSiteCo
 		return fmt.Sprint(source.ListIdentifiers(site.File, site.Line), source.FormatConstantOffset(site))
 	}
 	for index := range earlierSites {
-		if t.KeepsFormerFindings || formatStatement(t.Sites[index]) == formatStatement(site) {
+		if formatStatement(t.Sites[index]) == formatStatement(site) {
 			equalSiteCount++
 		}
 	}
@@ -325,7 +310,7 @@ func (s side) getFinalPath(t *trace.Trace) string {
 // getPublishedPath is getFinalPath after the later renames of its directories, whose temporary names may be random too.
 func (s side) getPublishedPath(t *trace.Trace) string {
 	final := s.getFinalPath(t)
-	if !path.IsAbs(final) || t.KeepsFormerFindings {
+	if !path.IsAbs(final) {
 		return final
 	}
 	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(final))

@@ -44,15 +44,7 @@ func getComponentPrefix(filePath string, end int) string {
 type constantNames map[string]bool
 
 func findConstantNames(t *trace.Trace) constantNames {
-	if t.KeepsFormerFindings {
-		return findEngine4ConstantNames(t)
-	}
 	return parseConstantNames(script.ParseWorkload(t.Workload).ListReachableStrings("run"))
-}
-
-// findEngine4ConstantNames also reads docstrings and messages, as engine version 4 did.
-func findEngine4ConstantNames(t *trace.Trace) constantNames {
-	return parseConstantNames(script.ParseWorkload(t.Workload).ListAllReachableStrings("run"))
 }
 
 func parseConstantNames(literals []string) constantNames {

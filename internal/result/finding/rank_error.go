@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -65,7 +66,6 @@ func bindRankError(t *trace.Trace, unbound identity) identity {
 	description := formatRankError(t)
 	return identity{
 		id: hashFields([]string{unbound.id, description}), causeID: hashFields([]string{unbound.causeID, description}),
-		formerID: cmp.Or(unbound.formerID, unbound.causeID), engine4ID: cmp.Or(unbound.engine4ID, unbound.id),
 	}
 }
 
@@ -89,10 +89,20 @@ func describeRankError(t *trace.Trace, found *report.Finding) {
 	if found.Damage == DamageRankError {
 		found.Title = fmt.Sprintf("%s: %s races with %s", DamageRankError, failed.Name, racing.Name)
 		if racing.End > failed.End {
-			first, second = second, first
+			first, second, failed, racing = second, first, racing, failed
 		}
+		found.Assumptions = []string{describeOrder(failed, racing)}
 		found.Orderings = []report.Ordering{{Kind: report.Order, First: first, Second: second}}
 	}
+}
+
+// describeOrder returns the assumption that first runs before second.
+func describeOrder(first, second *trace.Call) string {
+	describeCall := func(call *trace.Call) assumption.Operation {
+		name := assumption.EscapeLiteral(cmp.Or(call.NewPath, call.Path))
+		return assumption.Operation{Call: call.Name, Path: name, Phase: assumption.Runs}
+	}
+	return assumption.Assumption{First: describeCall(first), Relation: assumption.Before, Second: describeCall(second)}.String()
 }
 
 // findRacingCall returns the nearest call of another rank, between the same barriers as failed, that changes a

@@ -10,7 +10,7 @@ import (
 func RefineCause(g *persistence.Graph, failure task.Failure, x Example) Cause {
 	cause := attributeToDiscardedWrite(g, failure, x)
 	first, second := GetCall(g, failure.Layer, cause.First), GetCall(g, failure.Layer, cause.Second)
-	if failure.Layer != task.Application || g.Trace.KeepsFormerFindings || cause.Kind != report.Atomicity ||
+	if failure.Layer != task.Application || cause.Kind != report.Atomicity ||
 		first == nil || second == nil || first.FileID == second.FileID || !isTruncation(first) {
 		return cause
 	}

@@ -14,8 +14,8 @@ import (
 
 // bindScope returns id with a suffix that depends on scope, which describes what the mistake at that code site can damage.
 // The prefix still names the site; see report.IsSameSite. An empty scope leaves id unchanged.
-func bindScope(t *trace.Trace, id string, scope []string) string {
-	if scope = sortDistinct(scope); len(scope) == 0 || t.KeepsFormerFindings {
+func bindScope(id string, scope []string) string {
+	if scope = sortDistinct(scope); len(scope) == 0 {
 		return id
 	}
 	return id[:report.SitePrefixLength] + hashFields([]string{id}, scope)[report.SitePrefixLength:]

@@ -21,7 +21,7 @@ func getSiteID(failure task.Failure) string {
 // Its orderings then only describe the crash.
 func AttributeToSite(found *report.Finding, failure task.Failure) {
 	site := failure.Site
-	found.CauseID, found.FormerID, found.Title = getSiteID(failure), "", failure.Damage+" in "+site.Function
+	found.CauseID, found.Title = getSiteID(failure), failure.Damage+" in "+site.Function
 	found.SiteID = ""
 	found.Fix = fmt.Sprintf("Correct %s (%s:%d), or the code that it calls. It runs after the crash.", site.Function, site.File, site.Line)
 }

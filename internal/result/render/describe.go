@@ -3,10 +3,10 @@ package render
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
 )
@@ -152,11 +152,11 @@ func (b Batch) formatTags(findingID, layer string, change triage.Change) []strin
 
 // isAccepted reports whether each job with the finding has an entry for it.
 func (b Batch) isAccepted(findingID string) bool {
-	isAccepted := b.Risks.IsAccepted(findingID)
+	isAccepted := false
 	for _, jobReport := range b.Reports {
 		for index := range jobReport.Findings {
 			if finding := &jobReport.Findings[index]; finding.ID == findingID {
-				if isAccepted = b.Risks.AcceptsFinding(jobReport, *finding); !isAccepted {
+				if isAccepted = b.Risks.AcceptsFinding(*finding); !isAccepted {
 					return false
 				}
 			}
@@ -175,10 +175,6 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	}
 	if finding.Workload != nil {
 		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
-	}
-	acceptance := jobReport.GetAcceptance(finding)
-	if acceptance.ID != finding.ID && jobReport.Status == report.Complete {
-		add("Acceptance ID", acceptance.ID)
 	}
 	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
 	add("Damage", strings.TrimSpace(finding.Message))
@@ -205,13 +201,21 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	} else if jobReport.Status == report.Complete {
 		add("Failed states", "counted under another finding that covers them too")
 	}
-	if risk, exists := b.Risks.FindRisk(acceptance); exists && risk.IsExpired {
-		add("Risk", fmt.Sprintf("the acceptance expired after %s: %s", risk.Expiry, risk.Reason))
-	} else if exists {
-		add("Risk", fmt.Sprintf("accepted until %s: %s", risk.Expiry, risk.Reason))
+	risks, missing := b.Risks.MatchFinding(finding)
+	for _, risk := range risks {
+		format := "accepted until %s: %s\nassumes %s"
+		if risk.IsExpired {
+			format = "the acceptance expired after %s: %s\nassumed %s"
+		}
+		add("Risk", fmt.Sprintf(format, risk.Expiry, risk.Reason, risk.Rule))
+	}
+	switch {
+	case b.Risks.AcceptsFinding(finding):
 		add("Unchecked", "states with no verdict past this failure, and no second crash: "+formatFailedCount(jobReport, finding.FailedStates))
-	} else if slices.ContainsFunc(slices.Collect(maps.Keys(b.Risks)), acceptance.SharesFinding) {
-		add("Risk", "not accepted: different bugs can have this ID, and no entry has an Acceptance ID with the same code or the same damage")
+	case slices.Contains(missing, assumption.None):
+		add("Not accepted", "no ordering assumption was found that excludes this finding")
+	case len(missing) > 0:
+		add("Not accepted", "no rule assumes "+formatList(missing, maximumListedFiles))
 	}
 	if b.GetReplayCommand != nil {
 		add("Replay", b.GetReplayCommand(jobReport, finding))

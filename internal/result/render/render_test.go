@@ -56,12 +56,20 @@ func readSampleBatch(t *testing.T) Batch {
 	if err != nil {
 		t.Fatal(err)
 	}
+	const rule = "write /scratch before mark"
+	for _, jobReport := range reports {
+		for index, found := range jobReport.Findings {
+			if found.ID == "bbbbbbbbbbbb" {
+				jobReport.Findings[index].Assumptions = []string{rule}
+			}
+		}
+	}
 	earlier := []report.Report{{Name: "clean", Status: report.Complete, Summary: report.Summary{Findings: report.Findings{
 		{ID: "cccccccccccc", Layer: "checkpoint", Title: "an earlier bug"}, {ID: "bbbbbbbbbbbb"},
 	}}}}
 	return Batch{
 		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
-		Risks: triage.Risks{"bbbbbbbbbbbb": {Expiry: "2030-01-31", Reason: "scratch data"}},
+		Risks: triage.NewRisks(triage.Risk{Rule: rule, Expiry: "2030-01-31", Reason: "scratch data"}),
 		GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
 			return FormatReplayCommand(jobReport.Name + "." + finding.ID + ".witness")
 		},

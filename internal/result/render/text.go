@@ -153,7 +153,7 @@ func (b Batch) GetCauseTags(cause triage.Cause) []string {
 // DescribeJobs returns the jobs that have, or had, a cause.
 func DescribeJobs(cause triage.Cause) string {
 	preposition := "in"
-	if cause.Change == triage.Fixed || cause.Change == triage.Unverified {
+	if cause.IsEarlier {
 		preposition = "was in"
 	}
 	text := fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))

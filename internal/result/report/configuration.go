@@ -27,15 +27,18 @@ type Configuration struct {
 	AssertionSources []string `json:"assertion_sources,omitempty"`
 	// RestartAssertionHash is that of the code of restart without its file changes. It is empty if there is no restart.
 	RestartAssertionHash string `json:"restart_assertion_hash,omitempty"`
-	// MarksHash is that of the marked labels without their digits. It is set only if the check is a program, which
-	// neither reports unmarked labels nor continues past a failure.
-	MarksHash string `json:"marks_hash,omitempty"`
+	// HasCheckerProgram is whether the check is a program, which does not continue past a failure.
+	HasCheckerProgram bool `json:"has_checker_program,omitempty"`
 	// WorkloadHash is that of the code that the script's setup, run and restart can run, and without a run, of the program's calls.
 	WorkloadHash string `json:"workload_hash,omitempty"`
+	// UnsynchronizedHash is the WorkloadHash of a script without the statements that only sync or wait at a barrier.
+	UnsynchronizedHash string `json:"unsynchronized_hash,omitempty"`
+	// SyncCount is the number of syncs and barriers in the first execution of a script. ChangesHash is that of its changes
+	// and marks without their data, and of restart without syncs.
+	SyncCount   int    `json:"sync_count,omitempty"`
+	ChangesHash string `json:"changes_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.
 	RankCount int `json:"rank_count,omitempty"`
-	// ChangedFiles has the sorted patterns of the final paths that the workload changes, unless it is a script without a check. It is immutable.
-	ChangedFiles []string `json:"changed_files,omitempty"`
 	// IsScript is whether the workload is a script's run, whose recording omits no file.
 	IsScript bool `json:"is_script,omitempty"`
 }
@@ -58,10 +61,12 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		AssertionHash:        max(a.AssertionHash, b.AssertionHash),
 		AssertionSources:     a.AssertionSources,
 		RestartAssertionHash: max(a.RestartAssertionHash, b.RestartAssertionHash),
-		MarksHash:            max(a.MarksHash, b.MarksHash),
+		HasCheckerProgram:    a.HasCheckerProgram || b.HasCheckerProgram,
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
+		SyncCount:            max(a.SyncCount, b.SyncCount),
+		ChangesHash:          max(a.ChangesHash, b.ChangesHash),
 		RankCount:            max(a.RankCount, b.RankCount),
-		ChangedFiles:         uniteStrings(a.ChangedFiles, b.ChangedFiles),
+		UnsynchronizedHash:   max(a.UnsynchronizedHash, b.UnsynchronizedHash),
 		IsScript:             a.IsScript || b.IsScript,
 	}
 }

@@ -27,6 +27,8 @@ const (
 	HidingFindings CoverageKind = "hiding_findings"
 	// CheckerFiles lists in Items, as NAME@HASH, the files other than installed software that a checker program has opened or looked up.
 	CheckerFiles CoverageKind = "checker_files"
+	// OtherBuild has in Items the hash of the build that recorded the trace, if that is not the job's target.
+	OtherBuild CoverageKind = "other_build"
 	// Suite describes the generated workloads that a job belongs to.
 	Suite CoverageKind = "suite"
 )

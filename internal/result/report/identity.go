@@ -2,8 +2,6 @@ package report
 
 import (
 	"cmp"
-	"fmt"
-	"strconv"
 )
 
 // IDLength is the number of hexadecimal digits in the IDs of a finding.
@@ -14,15 +12,6 @@ func (f Finding) GetCauseID() string { return cmp.Or(f.CauseID, f.ID) }
 
 // GetFormerID returns the ID that the finding has in a report of engine version 3.
 func (f Finding) GetFormerID() string { return cmp.Or(f.FormerID, f.GetCauseID()) }
-
-// GetAcceptanceID returns the ID from which Summary.GetAcceptance starts.
-func (f Finding) GetAcceptanceID() string { return cmp.Or(f.AcceptanceID, f.ID) }
-
-func addIDs(a, b string) string {
-	first, _ := strconv.ParseUint(a, 16, 64)
-	second, _ := strconv.ParseUint(b, 16, 64)
-	return fmt.Sprintf("%0*x", IDLength, (first+second)%(1<<(4*IDLength)))
-}
 
 // SitePrefixLength is the number of leading digits of an ID that do not depend on what the mistake can damage.
 const SitePrefixLength = 7

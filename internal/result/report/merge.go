@@ -115,7 +115,7 @@ func compareReasons(a, b Unexplorable) int {
 }
 
 func cloneFinding(finding Finding) Finding {
-	finding.Files = uniteStrings(finding.Files, nil)
+	finding.Files, finding.Assumptions = uniteStrings(finding.Files, nil), uniteStrings(finding.Assumptions, nil)
 	finding.CrashedServers = slices.Clone(finding.CrashedServers)
 	finding.Orderings = slices.Clone(finding.Orderings)
 	if finding.Crash != nil {
@@ -131,12 +131,15 @@ func mergeFindings(a, b Finding) Finding {
 	if compareDescriptions(b, a) < 0 {
 		best = b
 	}
-	if a.AcceptanceID+b.AcceptanceID != "" {
-		best.AcceptanceID = addIDs(a.AcceptanceID, b.AcceptanceID)
-	}
-	best.FailedStates, best.IsAmbiguous = a.FailedStates.Add(b.FailedStates), a.IsAmbiguous || b.IsAmbiguous
+	best.FailedStates = a.FailedStates.Add(b.FailedStates)
 	best.Files, best.OtherIDs = uniteStrings(a.Files, b.Files), uniteStrings(a.OtherIDs, b.OtherIDs)
+	best.Assumptions = uniteStrings(a.Assumptions, b.Assumptions)
 	return best
+}
+
+// GetContribution returns the fields of f that add to the finding with the given ID, without a description.
+func (f Finding) GetContribution(id string) Finding {
+	return Finding{ID: id, FailedStates: f.FailedStates, Files: f.Files, Assumptions: f.Assumptions}
 }
 
 func uniteStrings(a, b []string) []string {
@@ -176,7 +179,7 @@ func compareDescriptions(a, b Finding) int {
 
 func encodeDescription(finding Finding) []byte {
 	finding.FailedStates, finding.Files = Count{}, nil
-	finding.AcceptanceID, finding.OtherIDs, finding.IsAmbiguous = "", nil, false
+	finding.OtherIDs, finding.Assumptions = nil, nil
 	encoded, err := finding.MarshalJSON()
 	if err != nil {
 		panic(err) // A Finding holds only strings and integers.

@@ -60,21 +60,12 @@ type States struct {
 
 // Finding is one cause of failed states.
 type Finding struct {
-	// ID identifies one mistake in one program. An acceptance names it.
+	// ID identifies one mistake in one program.
 	ID string `json:"id"`
-	// CauseID identifies the code site of the mistake, whatever the paths. Batches are grouped and compared by it.
+	// CauseID identifies the code site of the mistake, whatever the paths. Batches are grouped by it.
 	CauseID string `json:"cause_id,omitempty"`
-	// AcceptanceID is set in a suite, whose findings have the CauseID as their ID. It is the sum of the IDs of all
-	// executions with the cause, so a further bug at the same code site changes it. It grows like FailedStates.
-	// A printed report has the result of Summary.GetAcceptance instead.
-	AcceptanceID string `json:"acceptance_id,omitempty"`
-	// IsAmbiguous means that the finding of an application involves more than ID names, so that another mistake can have that ID.
-	IsAmbiguous bool `json:"is_ambiguous,omitempty"`
-	// FileCallsHash is set for an application without source lines. It describes the calls on the files of the cause, whatever the schedule.
-	FileCallsHash string `json:"file_calls_hash,omitempty"`
-	// FormerID is empty if GetFormerID returns CauseID.
-	FormerID string `json:"former_id,omitempty"`
-	// Engine4ID is the ID in a report of engine version 4. It is empty if it has the site prefix of ID.
+	// FormerID and Engine4ID occur only in the stored reports of engine versions 4 and 5.
+	FormerID     string `json:"former_id,omitempty"`
 	Engine4ID    string `json:"engine4_id,omitempty"`
 	Layer        string `json:"layer"`
 	Title        string `json:"title"`
@@ -83,6 +74,9 @@ type Finding struct {
 	Files          []string   `json:"files"`
 	CrashedServers []string   `json:"crashed_servers"`
 	Orderings      []Ordering `json:"orderings"`
+	// Assumptions is sorted, and merges to the union. With all their edges, no crash of a recorded execution has the
+	// finding. It is empty in the reports of engine version 5 and earlier.
+	Assumptions []string `json:"assumptions,omitempty"`
 	// Damage and Message are the oracle's description of the witness's failure.
 	Damage  string `json:"damage"`
 	Message string `json:"message"`

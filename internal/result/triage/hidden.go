@@ -46,10 +46,10 @@ func explainHiding(finding report.Finding, earlier report.Summary, current repor
 	hidingIDs := current.Coverage.ListItems(report.HidingFindings)
 	isHiding := func(id string) bool { return slices.Contains(hidingIDs, id) }
 	// Only the class engine continues past a failure, only in a script, and only to the files of other path patterns.
-	canContinue := current.Configuration.Engine == classEngine && current.Configuration.MarksHash == ""
+	canContinue := current.Configuration.Engine == classEngine && !current.Configuration.HasCheckerProgram
 	for _, other := range current.Findings {
 		// The search skips an assertion for all files. A finding that earlier has too has not hidden this one there.
-		isSkipped := !indexFindings(report.Report{Summary: earlier}).hasFinding(other) &&
+		isSkipped := !isCovered(other, []report.Report{{Summary: earlier}}) &&
 			!hasOtherAssertion(finding, earlier.Configuration, other, current.Configuration)
 		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesPathPattern(finding, other) || isSkipped || !canContinue {
 			return "the check stops at the finding " + other.ID + ", which can hide it"

@@ -15,8 +15,9 @@ import (
 func newReport(name string, status report.Status, findingIDs ...string) report.Report {
 	result := report.Report{Name: name, Status: status}
 	result.Configuration = report.Configuration{WorkloadHash: "hash" + strings.Join(findingIDs, ""), AssertionHash: "check", Seed: "0", Engine: "classes"}
+	result.Configuration.IsScript, result.Configuration.UnsynchronizedHash = true, "script"
 	for _, id := range findingIDs {
-		result.Findings = append(result.Findings, report.Finding{ID: id, Layer: "application"})
+		result.Findings = append(result.Findings, report.Finding{ID: id, Layer: "application", Assumptions: []string{id + " is atomic"}})
 	}
 	return result
 }
@@ -51,12 +52,12 @@ func TestCompareBatches(t *testing.T) {
 	}
 	expected := []Cause{
 		{ID: "new", Layer: "application", Change: New, Jobs: []string{"b"}},
+		{ID: "partly", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
+		{ID: "limited", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "some states were not judged", Jobs: []string{"limited"}},
+		{ID: "stopped", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "some states were not judged", Jobs: []string{"stopped"}},
 		{ID: "known", Layer: "application", Change: Known, Jobs: []string{"a", "b"}},
-		{ID: "partly", Layer: "application", Change: Unverified, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
-		{ID: "limited", Layer: "application", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"limited"}},
-		{ID: "stopped", Layer: "application", Change: Unverified, Reason: "some states were not judged", Jobs: []string{"stopped"}},
-		{ID: "fixed", Layer: "application", Change: Fixed, Jobs: []string{"a"}},
-		{ID: "tally", Layer: "application", Change: Fixed, Jobs: []string{"tally"}},
+		{ID: "fixed", Layer: "application", Change: Fixed, IsEarlier: true, Jobs: []string{"a"}},
+		{ID: "tally", Layer: "application", Change: Fixed, IsEarlier: true, Jobs: []string{"tally"}},
 	}
 	actual := CompareBatches(earlier, current)
 	for index := range actual {
@@ -67,43 +68,47 @@ func TestCompareBatches(t *testing.T) {
 	}
 }
 
-func TestExplainMissingEvidence(t *testing.T) {
+func TestOnlyAControlledExperimentFixesAFinding(t *testing.T) {
 	type summary = *report.Summary
+	const changed = "absent changed: build, "
 	for _, test := range []struct {
 		layer, expected string
 		edit            func(earlier, current summary)
 	}{
-		{"application", "", func(_, _ summary) {}},
-		{"filesystem", "", func(_, _ summary) {}},
-		{"application", "no configuration", func(earlier, _ summary) { earlier.Configuration = report.Configuration{} }},
-		{"application", "did not record", func(earlier, _ summary) { earlier.Configuration.Seed = "" }},
-		{"application", "model", func(_, s summary) { s.Configuration.Models = map[string]string{"s0": "posix"} }},
-		{"application", "sector size", func(_, s summary) { s.Configuration.SectorSize = 512 }},
-		{"filesystem", "contract", func(_, s summary) { s.Configuration.Contract = "close" }},
-		{"application", "check differs", func(_, s summary) { s.Configuration.AssertionHash = "other" }},
-		{"application", "engine differs", func(_, s summary) { s.Configuration.Engine = "explicit" }},
-		{"application", "", func(earlier, _ summary) { earlier.Configuration.Engine = "explicit" }},
-		{"application", "older engine", func(_, s summary) { s.Configuration.EngineVersion = "4" }},
-		{"application", "--seed", func(_, s summary) { s.Configuration.Seed = "1" }},
-		{"application", "--executions", func(_, s summary) { s.Configuration.ExecutionLimit = 1 }},
-		{"application", "--executions", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 64 }},
-		{"application", "", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 1 }},
-		{"application", "marks", func(_, s summary) { s.Configuration.MarksHash = "other" }},
-		{"application", "neither", func(_, s summary) { s.Configuration.Target = "" }},
-		{"filesystem", "same build", func(_, s summary) { s.Configuration.Target = "" }},
-		{"filesystem", "workload differs", func(_, s summary) { s.Configuration.WorkloadHash = "other" }},
-		{"application", "label saved", func(_, s summary) {
+		{"application", "fixed", func(_, _ summary) {}},
+		{"filesystem", "fixed", func(_, _ summary) {}},
+		{"application", "fixed", func(_, s summary) { s.Configuration.Target, s.Configuration.WorkloadHash = "", "synced" }},
+		{"application", "fixed", func(earlier, _ summary) { earlier.Configuration.Engine = "explicit" }},
+		{"application", "fixed", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 1 }},
+		{"application", "absent one report", func(earlier, _ summary) { earlier.Configuration.Seed = "" }},
+		{"application", changed + "persistence model", func(_, s summary) { s.Configuration.Models = map[string]string{"s0": "posix"} }},
+		{"application", changed + "--sector-size", func(_, s summary) { s.Configuration.SectorSize = 512 }},
+		{"filesystem", changed + "--contract", func(_, s summary) { s.Configuration.Contract = "close" }},
+		{"application", changed + "check", func(_, s summary) { s.Configuration.AssertionHash = "other" }},
+		{"application", changed + "--engine", func(_, s summary) { s.Configuration.Engine = "explicit" }},
+		{"application", changed + "--seed", func(_, s summary) { s.Configuration.Seed = "1" }},
+		{"application", changed + "--executions", func(_, s summary) { s.Configuration.ExecutionLimit = 1 }},
+		{"application", changed + "--executions", func(earlier, _ summary) { earlier.Configuration.ExecutionLimit = 64 }},
+		{"application", changed + "workload", func(_, s summary) {
+			s.Configuration.WorkloadHash, s.Configuration.UnsynchronizedHash = "other", "other"
+		}},
+		{"application", "absent changed: build", func(_, s summary) { s.Configuration.HasCheckerProgram = true }},
+		{"application", "absent changed: build", func(_, s summary) { s.Configuration.IsScript = false }},
+		{"application", "absent changed: no recorded input", func(_, s summary) { s.Configuration.Target = "" }},
+		{"filesystem", "absent changed: no recorded input", func(_, s summary) { s.Configuration.Target = "" }},
+		{"filesystem", changed + "workload", func(_, s summary) { s.Configuration.WorkloadHash = "synced" }},
+		{"application", changed + "mark saved", func(_, s summary) {
 			s.Coverage = report.Coverage{{Kind: report.UnmarkedLabels, Items: []string{"saved"}}}
 		}},
-		{"filesystem", "the ID renamed", func(_, s summary) { s.Findings = report.Findings{{ID: "renamed", Layer: "filesystem"}} }},
-		{"application", "lower layer", func(_, s summary) { s.Findings = report.Findings{{ID: "lower", Layer: "filesystem"}} }},
+		{"filesystem", "undetermined it may", func(_, s summary) { s.Findings = report.Findings{{ID: "renamed", Layer: "filesystem"}} }},
+		{"application", "undetermined the finding lower", func(_, s summary) { s.Findings = report.Findings{{ID: "lower", Layer: "filesystem"}} }},
 	} {
 		earlier, current := newReport("a", report.Complete), newReport("a", report.Complete)
 		current.Configuration.Target = "rebuilt"
 		test.edit(&earlier.Summary, &current.Summary)
-		reason := ExplainMissingEvidence(report.Finding{ID: "x", Layer: test.layer}, earlier.Summary, current)
-		if !strings.Contains(reason, test.expected) || (reason == "") != (test.expected == "") {
-			t.Errorf("layer %s: reason = %q, expected %q", test.layer, reason, test.expected)
+		absence := ExplainAbsence(report.Finding{ID: "x", Layer: test.layer}, earlier.Summary, current)
+		if !strings.HasPrefix(string(absence.Change)+" "+absence.Reason, test.expected) {
+			t.Errorf("layer %s: absence = %+v, expected %q", test.layer, absence, test.expected)
 		}
 	}
 }
@@ -119,18 +124,20 @@ func TestPossiblyHiddenFindingIsNotFixed(t *testing.T) {
 		},
 		"same pattern":    func(_, current *report.Report) { current.Findings[0].Files = []string{"/part.0"} },
 		"explicit engine": func(a, b *report.Report) { a.Configuration.Engine, b.Configuration.Engine = "explicit", "explicit" },
-		"checker program": func(a, b *report.Report) { a.Configuration.MarksHash, b.Configuration.MarksHash = "marks", "marks" },
+		"checker program": func(a, b *report.Report) {
+			a.Configuration.HasCheckerProgram, b.Configuration.HasCheckerProgram = true, true
+		},
 	} {
 		earlier, current := newReport("a", report.Complete, "gone", "other"), newReport("a", report.Complete, "other")
 		edit(&earlier, &current)
-		if reason := ExplainMissingEvidence(gone, earlier.Summary, current); (reason == "") != (name == "") {
-			t.Errorf("%q: reason = %q", name, reason)
+		if absence := ExplainAbsence(gone, earlier.Summary, current); (absence.Change == Undetermined) == (name == "") {
+			t.Errorf("%q: absence = %+v", name, absence)
 		}
 	}
 }
 
 func TestGetVerdict(t *testing.T) {
-	risks := Risks{"accepted": {}, "expired": {IsExpired: true}}
+	risks := NewRisks(Risk{Rule: "accepted is atomic"}, Risk{Rule: "expired is atomic", IsExpired: true})
 	skipping := newReport("accepted but a scenario has no verdict", report.Complete, "accepted")
 	skipping.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
 	for _, testCase := range []struct {
@@ -154,14 +161,16 @@ func TestGetVerdict(t *testing.T) {
 	}
 }
 
-func TestUnfinishedSuiteMayBeAccepted(t *testing.T) {
-	running := newReport("suite", report.Running, "cause")
-	running.Findings[0].AcceptanceID, running.Findings[0].Workload = "partial sum", &report.GeneratedWorkload{}
-	complete, risks := running, Risks{"final sum": {}}
-	complete.Status = report.Complete
-	actual := []report.Verdict{risks.GetVerdict(running), risks.GetVerdict(complete), Risks{}.GetVerdict(running)}
-	if expected := []report.Verdict{report.VerdictUnknown, report.VerdictFailed, report.VerdictFailed}; !reflect.DeepEqual(actual, expected) {
-		t.Errorf("conclusions = %v, expected %v", actual, expected)
+func TestEntryWithAnIDPrintsItsReplacement(t *testing.T) {
+	current := newReport("a", report.Complete, "0123456789ab")
+	current.Findings[0].Assumptions = []string{"write /a is atomic"}
+	for _, id := range []string{"0123456789AB", "0123456789ab-000000000000-111111111111"} {
+		risks, err := readRiskText(t, id+" 2031-01-01 Scratch data.")
+		notes := risks.ListNotes([]report.Report{current})
+		if err != nil || !risks.HasUnacceptedFinding(current) || len(notes) != 1 ||
+			!strings.HasSuffix(notes[0], "\nwrite /a is atomic 2031-01-01 Scratch data.") {
+			t.Errorf("%s: the notes are %q and the error %v, expected a replacement and no acceptance", id, notes, err)
+		}
 	}
 }
 
@@ -174,13 +183,13 @@ func readRiskText(t *testing.T, text string) (Risks, error) {
 }
 
 func TestReadRisks(t *testing.T) {
-	expected := Risks{
-		"0123456789ab": {"0123456789ab", "2030-05-06", "écrit à nouveau, see #12", false},
-		"ba9876543210": {"ba9876543210", "2030-05-05", "old", true},
-	}
+	expected := NewRisks(
+		Risk{Rule: `write /é before mark "a  #"`, Expiry: "2030-05-06", Reason: "écrit à nouveau, see #12"},
+		Risk{Rule: "write is atomic", Expiry: "2030-05-05", Reason: "old", IsExpired: true},
+	)
 	for _, text := range []string{
-		"0123456789ab 2030-05-06 écrit à nouveau, see #12\nba9876543210 2030-05-05 old\n",
-		"\uFEFF\r\n# comment\r  0123456789AB\t2030-05-06  écrit à nouveau, see #12 \r\nba9876543210 2030-05-05 old",
+		"write /é before mark \"a  #\" 2030-05-06 écrit à nouveau, see #12\nwrite is atomic 2030-05-05 old\n",
+		"\uFEFF\r\n# comment\r  write\t/é before  mark \"a  #\"\t2030-05-06  écrit à nouveau, see #12 \r\nwrite is  atomic 2030-05-05 old",
 	} {
 		if actual, err := readRiskText(t, text); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("ReadRisks(%q) = %+v, %v", text, actual, err)
@@ -190,10 +199,9 @@ func TestReadRisks(t *testing.T) {
 
 func TestReadRisksNamesTheLineAndTheCause(t *testing.T) {
 	for line, expected := range map[string]string{
-		"ba9876543210 2030-05-06":        "FINDING_ID YYYY-MM-DD REASON",
-		"ba9876543210 05/06/2030 reason": `expiry "05/06/2030"`,
-		"ba98 2030-05-06 reason":         `finding ID "ba98"`,
-		"0123456789ab 2031-01-01 again":  "listed twice",
+		"write is atomic 2030-05-06":        "RULE YYYY-MM-DD REASON",
+		"write is atomic 05/06/2030 reason": `expiry "05/06/2030"`,
+		"ba98 2030-05-06 reason":            `expected "before"`,
 	} {
 		_, err := readRiskText(t, "0123456789ab 2030-05-06 reason\n"+line)
 		if err == nil || !strings.Contains(err.Error(), "risks.txt:2: ") || !strings.Contains(err.Error(), expected) {

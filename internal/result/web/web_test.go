@@ -122,7 +122,7 @@ func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
 	source.jobs[3].Report.Name = source.jobs[0].Report.Name
 	const path = "/views/batch?developer=ada&name=day+2&baseline=day+1"
 	_, body := sendRequest(NewHandler(source), http.MethodGet, path)
-	for _, expected := range []string{`"change":"new"`, `"change":"fixed"`, `"earlier_batches":["day 1"]`, `"revision":4`} {
+	for _, expected := range []string{`"change":"new"`, `"change":"absent"`, `"earlier_batches":["day 1"]`, `"revision":4`} {
 		if !strings.Contains(body, expected) {
 			t.Errorf("expected %s in %s", expected, body)
 		}

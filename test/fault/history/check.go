@@ -177,7 +177,7 @@ func (c *checker) checkReports() {
 		// checkInterruptions accepts the status cancelled only between a cancellation and its resumption.
 		isSuspended := state.Report.Status == report.Cancelled && len(c.interruptions[jobID]) > 0
 		if state.Report.Status != "" && state.IsFinal() && !isSuspended {
-			findings := state.Report.ListPrintedFindings()
+			findings := state.Report.Findings
 			compare("a read",
 				Result{JobID: jobID, Status: state.Report.Status, States: encodeJSON(state.Report.States), Findings: encodeJSON(findings)})
 		}

@@ -56,7 +56,7 @@ func (c *checker) checkUpgrade() {
 			submission.IsScript && submission.HasEarlierRelease {
 			continue
 		}
-		states, findings := encodeJSON(actual.States), encodeJSON(actual.ListPrintedFindings())
+		states, findings := encodeJSON(actual.States), encodeJSON(actual.Findings)
 		if !bytes.Equal(states, expected.States) || !bytes.Equal(findings, expected.Findings) {
 			c.addViolation(Determinism, "job %s, submitted after the upgrade, has %.400s and %.2000s, expected %.400s and %.2000s",
 				submission.Name, states, findings, expected.States, expected.Findings)
@@ -127,6 +127,10 @@ func (c *checker) selectStableFields(jobID string, findings json.RawMessage, use
 		if stable, err := decodeStableFindings(findings, usesFormerIDs); err == nil {
 			return encodeJSON(stable)
 		}
+	}
+	var decoded report.Findings
+	if c.HasUpgrade && json.Unmarshal(findings, &decoded) == nil {
+		return encodeJSON(decoded) // The earlier release has also printed acceptance hashes.
 	}
 	return findings
 }

@@ -65,7 +65,7 @@ function createCauseTable(causes, jobs) {
   });
   // A cause has one row for each of its marks.
   const countCauses = (/** @type {CauseView[]} */ selected) => new Set(selected.map(cause => cause.cause_id)).size;
-  const currentCount = countCauses(causes.filter(cause => cause.change !== 'fixed' && cause.change !== 'unverified'));
+  const currentCount = countCauses(causes.filter(cause => !cause.is_earlier));
   const earlierCount = countCauses(causes) - currentCount;
   return [
     createElement('h2', {key: 'causes'},

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # An accepted loss of a time stamp must not accept the loss of the model state of the same length, between the same synced ranges.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
@@ -27,14 +26,11 @@ trace_job() {
 	timeout 60 crashcut trace --server disk=data --checker check.star --output job.trace -- python3 save.py "$@" >/dev/null 2>&1 || exit 2
 }
 check_job() {
-	timeout 60 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Damage|Acceptance ID  '
+	timeout 60 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Damage|Not accepted'
 	return "${PIPESTATUS[0]}"
 }
 trace_job state fsync stamp
-timeout 60 crashcut check --quiet --parallelism 2 --json job.trace | python3 -c '
-import json, sys
-for finding in json.load(sys.stdin)["findings"]:
-    print(finding.get("acceptance_id") or finding["id"], "2099-01-01 Only the time stamp is unsynced.")' >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 check_job || exit 2
 trace_job stamp fsync state
 check_job && { echo "BUG: the entry accepts the loss of the model state"; exit 1; }

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # The entry for an unsynced last step must not accept a new mistake in every other step. Status 1: the bug shows.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -17,14 +16,14 @@ trace_job() {
 		step=4; echo 4 >>history; $3" >/dev/null 2>&1 || exit 2
 }
 check_job() {
-	crashcut check --quiet --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Acceptance ID  '
+	crashcut check --quiet --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Not accepted'
 	return "${PIPESTATUS[0]}"
 }
 # compare_jobs NAME TRACE_FLAG CORRECT_BODY BROKEN_BODY LAST_STEP_BODY
 compare_jobs() {
 	echo "== $1 ($2)"
 	trace_job "$2" "$3" "$5"
-	crashcut check --quiet job.trace 2>/dev/null | awk '/Acceptance ID  / { print $3, "2099-01-01 the last step can be repeated" }' >risks
+	"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 	check_job || exit 2
 	trace_job "$2" "$4" "$5"
 	check_job

@@ -18,7 +18,7 @@ trace_job() {
 }
 trace_job 'mv data/next data/state; sync data'
 crashcut check --quiet job.trace | tee report
-awk '/Acceptance ID/ { print $3, "2099-01-01 the last step can be repeated" }' report >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 crashcut check --quiet --accepted-risks risks job.trace >/dev/null || exit 2
 trace_job 'mv data/next data/state'
 crashcut check --quiet --accepted-risks risks job.trace >/dev/null

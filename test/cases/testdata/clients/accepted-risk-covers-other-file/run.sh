@@ -46,7 +46,7 @@ END
 prepare_data() { printf old | tee data/log >data/restart; }
 checker=check.star
 [ "$(get_verdict --stripefs disk=data --checker $checker -- python3 model.py synced 2>/dev/null)" = FAILED ] || exit 2
-echo "$(awk '/Acceptance ID/ { print $3; exit }' log) 2099-01-01 The log is dispensable." >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 crashcut check --quiet --json job.trace >baseline.json
 check_flags="--accepted-risks risks --baseline baseline.json"
 verdict=$(get_verdict --stripefs disk=data --checker $checker -- python3 model.py unsynced 2>/dev/null)

@@ -18,7 +18,7 @@ check_program() {
 }
 accepted='echo data >so2.tmp; mv so2.tmp so2.nc'
 check_program "$accepted; echo data >so4.tmp; sync so4.tmp; mv so4.tmp so4.nc" --json >baseline.json; [ $? = 1 ] || exit 2
-grep -o '"acceptance_id":"[0-9a-f-]*"' baseline.json | cut -d'"' -f4 | sed 's/$/ 2099-01-01 so2.nc is scratch output/' >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" t.trace >risks || exit 2
 check_program "$accepted; echo data >dust.tmp; mv dust.tmp dust.nc" --accepted-risks risks >/dev/null; [ $? = 1 ] || exit 2
 check_program "$accepted; echo data >so4.tmp; mv so4.tmp so4.nc" --accepted-risks risks --baseline baseline.json >report.txt || exit 0
 grep -E 'ACCEPTED|Files|application' report.txt

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug: timing
 # A program that now waits for its sync must be "fixed". Status 1: the bug shows.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -12,6 +11,6 @@ get_summary() {
 	trace_job "$1" 'echo saved; wait' && crashcut check --quiet --json job.trace >baseline.json 2>/dev/null
 	trace_job "$1" 'wait; echo saved' && crashcut check --quiet --baseline baseline.json job.trace 2>/dev/null | tail -n 2
 }
-get_summary --stripefs | grep 'application, fixed' || exit 2 # Control.
+get_summary --stripefs | grep 'application, absent' || exit 2 # Control.
 summary=$(get_summary --server) && echo "$summary"
-[[ $summary == *'application, fixed'* ]] || { echo "BUG: a real fix is not fixed"; exit 1; }
+[[ $summary == *'application, absent'* ]] || { echo "BUG: a real fix is not absent"; exit 1; }

@@ -16,11 +16,11 @@ trace_job() {
 }
 for flag in --server --stripefs; do
 	trace_job : 1 2 3
-	crashcut check --quiet job.trace | awk '/Acceptance ID/ { print $3, "2099-01-01 Accepted." }' >risks
+	"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 	[ -s risks ] || exit 2
 	trace_job : 3 2 1
 	crashcut check --quiet --accepted-risks risks job.trace || exit 1
-	trace_job '[ $n != 2 ] || sync' 1 2 3
+	trace_job : 1 2 3 4
 	crashcut check --quiet --accepted-risks risks job.trace >/dev/null
-	[ $? = 1 ] || exit 1 # Other calls on the files need a new entry.
+	[ $? = 1 ] || exit 1 # Another file needs a new entry.
 done

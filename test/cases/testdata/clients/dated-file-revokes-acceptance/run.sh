@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # An accepted risk must apply to the next trace of the same program, whose log has a time stamp in its name and varies in length.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
@@ -17,14 +16,11 @@ trace_job() {
 		bash -c "for line in \$(seq $2); do echo \$line >>data/$1; done; sync data; echo saved" >/dev/null 2>&1 || exit 2
 }
 check_job() {
-	timeout 60 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Acceptance ID  '
+	timeout 60 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Not accepted'
 	return "${PIPESTATUS[0]}"
 }
 trace_job log.20270108 3
-timeout 60 crashcut check --quiet --parallelism 2 --json job.trace | python3 -c '
-import json, sys
-for finding in json.load(sys.stdin)["findings"]:
-    print(finding.get("acceptance_id") or finding["id"], "2099-01-01 The log may lose lines.")' >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 trace_job log.20270108 4
 check_job || exit 2 # Control: the same name.
 trace_job log.20270109 4

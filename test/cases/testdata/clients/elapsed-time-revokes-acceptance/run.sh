@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # An unchanged program loses its accepted risk if a logged duration gains a digit. Status 1: the bug shows.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
@@ -22,10 +21,7 @@ trace_job() {
 	crashcut trace --server disk=data --checker check.star --output job.trace -- python3 save.py "$1" >/dev/null 2>&1 || exit 2
 }
 trace_job 9.7
-crashcut check --quiet --json job.trace | python3 -c '
-import json, sys
-for finding in json.load(sys.stdin)["findings"]:
-    print(finding.get("acceptance_id") or finding["id"], "2099-01-01 The last line is optional.")' >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 trace_job 9.8
 crashcut check --quiet --accepted-risks risks job.trace >/dev/null || exit 2 # Control.
 trace_job 10.1

@@ -35,5 +35,5 @@ get_mark() {
 mark=$(get_mark 10000)
 [ "$mark" != 'application, fixed' ] || is_fixed=1
 echo "large module: $mark"
-[ "$(get_mark 10)" = 'application, unverified' ] || { echo "the control is not unverified"; exit 2; }
+[ "$(get_mark 10)" = 'application, absent' ] || { echo "the control is not absent"; exit 2; }
 [ -z "$is_fixed" ] || { echo "BUG: a weakened check marks the unchanged bug as fixed"; exit 1; }

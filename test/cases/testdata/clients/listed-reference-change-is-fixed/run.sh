@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A change to reference data that a checker only lists must not give "fixed". Status 1: the bug shows.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -25,5 +24,5 @@ END
 	$2
 	crashcut check --quiet --sandbox-read reference --baseline baseline.json second | grep -o 'application, [a-z]*' | sort -u
 }
-[ "$(get_mark 'cmp -s "$actual" "$expected"' 'rm reference/state')" = 'application, unverified' ] || exit 2 # Control.
+[ "$(get_mark 'cmp -s "$actual" "$expected"' 'rm reference/state')" = 'application, absent' ] || exit 2 # Control.
 case "$(get_mark true 'rm reference/state')" in *fixed*) echo "BUG: an unchanged bug is fixed"; exit 1 ;; esac

@@ -19,7 +19,7 @@ get_mark() {
 	crashcut check --quiet --json first >baseline.json
 	crashcut check --quiet --baseline baseline.json second | grep -o 'application, [a-z]*'
 }
-[ "$(get_mark 'INFO: ' 'checkpoint written')" = 'application, unverified' ] || exit 2 # Control.
+[ "$(get_mark 'INFO: ' 'checkpoint written')" = 'application, absent' ] || exit 2 # Control.
 long_line=$(get_mark '2027-01-09 06:00:00,123 INFO lakemoor.ocean.restart_writer [rank 0 of 1] step 100: ' 'checkpoint written')
 summary=$(get_mark 'steps computed: 100\nmean temperature: 287.1\nmean salinity: 34.7\nwall time: 12 seconds\n' '')
 echo "reworded end of a long line: $long_line; deleted last line of a summary: $summary"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # One more syncfs of another server revokes an accepted risk. Status 1: the bug shows.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -12,10 +11,7 @@ trace_job() {
 }
 check_acceptance() {
 	trace_job 2 "$1"
-	crashcut check --quiet --json job.trace | python3 -c '
-import json, sys
-for finding in json.load(sys.stdin)["findings"]:
-    print(finding.get("acceptance_id") or finding["id"], "2099-01-01 The status is optional.")' >risks
+	"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 	[ -s risks ] || exit 2
 	trace_job 3 "$1"
 	crashcut check --quiet --accepted-risks risks job.trace

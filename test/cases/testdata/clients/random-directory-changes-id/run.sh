@@ -38,7 +38,7 @@ END
 get_rerun_verdict() {
 	local command=(--stripefs disk=data --checker check.star -- python3 model.py "$1")
 	[ "$(get_verdict "${command[@]}")" = FAILED ] || { echo SETUP; return; }
-	awk '/Acceptance ID/ { print $3 }' log | sort -u | sed 's/$/ 2099-01-01 Accepted./' >risks
+	"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.trace >risks || exit 2
 	check_flags="--accepted-risks risks" get_verdict "${command[@]}"
 }
 compare_verdicts PASSED "$(get_rerun_verdict constant)" "$(get_rerun_verdict random)"

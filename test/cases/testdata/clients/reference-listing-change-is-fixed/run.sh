@@ -24,7 +24,7 @@ END
 	$2
 	crashcut check --quiet --sandbox-read reference --baseline baseline.json second | grep -o 'application, [a-z]*'
 }
-[ "$(get_mark 'cmp -s "$actual" "$expected"' 'rm reference/state')" = 'application, unverified' ] || exit 2 # Control.
+[ "$(get_mark 'cmp -s "$actual" "$expected"' 'rm reference/state')" = 'application, absent' ] || exit 2 # Control.
 size_comparison='[ $(stat -c %s "$actual") -ge $(stat -c %s "$expected") ]'
 after_removal=$(get_mark "$size_comparison" 'rm reference/state')
 after_truncation=$(get_mark "$size_comparison" 'truncate -s 0 reference/state')

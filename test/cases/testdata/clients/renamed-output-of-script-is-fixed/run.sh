@@ -23,6 +23,6 @@ sed -i 's|, "/run/part.%d" % rank)|, "/run/part.%d.nc" % rank)|' job.star # The 
 sed 's|path = "/run/part.%d"|path = "/run/part.%d.nc"|' job.star >control.star
 crashcut check --quiet control.star >/dev/null 2>&1
 [ $? = 1 ] || exit 2 # Control: a check of the new name finds the bug.
-crashcut check --quiet --baseline baseline.json job.star 2>/dev/null | grep 'application, '
-crashcut verify --quiet witnesses/*.witness --workload job.star 2>/dev/null | tail -n 1
-[ "${PIPESTATUS[0]}" != 0 ] || { echo "BUG: an unchanged bug is fixed"; exit 1; }
+crashcut check --quiet --baseline baseline.json job.star 2>/dev/null | grep 'application, absent' || exit 1
+crashcut verify --quiet witnesses/*.witness --workload job.star 2>/dev/null | grep '^absent: .*changed: workload' ||
+	{ echo "BUG: an unchanged bug is fixed"; exit 1; }

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A script that only renames its unsynced journal, and removes it at the end, must not be "fixed". Status 1: the bug shows.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 # write_script JOURNAL_PATH LAST_STATEMENT
@@ -27,7 +26,7 @@ for last_statement in pass 'io.unlink(path)'; do # The first is the control.
 	write_script /journal "$last_statement"
 	crashcut check --quiet -j 2 --skip-fix-tests --json job.star >baseline.json; [ $? = 1 ] || exit 2
 	write_script /state.wal "$last_statement"
-	crashcut check --quiet -j 2 --baseline baseline.json job.star | grep -E 'application, (fixed|unverified)' | tee mark.txt
+	crashcut check --quiet -j 2 --baseline baseline.json job.star | grep -E 'application, (fixed|absent)' | tee mark.txt
 	grep -q 'application, fixed' mark.txt && { echo "BUG: fixed with the last statement $last_statement"; status=1; }
 done
 exit $status

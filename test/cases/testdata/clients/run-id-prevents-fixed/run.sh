@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A real fix is unverified if a long output line ends with a UUID. Status 1: the bug shows.
+# A real fix is not absent if a long output line ends with a UUID. Status 1: the bug shows.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -27,5 +26,5 @@ get_mark() {
 	crashcut check --quiet --json broken >baseline.json
 	crashcut check --quiet --baseline baseline.json fixed | tee /dev/stderr | grep -o 'application, [a-z]*'
 }
-[ "$(get_mark constant)" = 'application, fixed' ] || exit 2 # Control.
-[ "$(get_mark random)" = 'application, fixed' ] || { echo "BUG: a real fix is unverified"; exit 1; }
+[ "$(get_mark constant)" = 'application, absent' ] || exit 2 # Control.
+[ "$(get_mark random)" = 'application, absent' ] || { echo "BUG: a real fix is not absent"; exit 1; }

@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A real fix is unverified if the checker calls is_file on the program beside its references. Status 1: the bug shows.
+# A real fix is not absent if the checker calls is_file on the program beside its references. Status 1: the bug shows.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -25,6 +24,6 @@ get_mark() {
 	check_job "$1" true --json >baseline.json
 	check_job "$1" 'sync data/state' --baseline baseline.json | grep -A1 'application, '
 }
-get_mark save.sh | grep 'application, fixed' || exit 2 # Control: the program is in another directory.
+get_mark save.sh | grep 'application, absent' || exit 2 # Control: the program is in another directory.
 mark=$(get_mark project/save.sh) && echo "$mark"
-case $mark in *'application, fixed'*) ;; *) echo "BUG: a real fix is unverified"; exit 1 ;; esac
+case $mark in *'application, absent'*) ;; *) echo "BUG: a real fix is not absent"; exit 1 ;; esac

@@ -19,10 +19,7 @@ check_job() {
 	return "${PIPESTATUS[0]}"
 }
 trace_job trailer so2.nc 'seq 5000 >>data/so2.nc; sync data/so2.nc; echo "# end" >>data/so2.nc; echo saved'
-timeout 60 crashcut check --quiet --json trailer.trace | python3 -c '
-import json, sys
-for finding in json.load(sys.stdin)["findings"]:
-    print(finding.get("acceptance_id") or finding["id"], "2099-01-01 Only the optional trailer is unsynced.")' >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" trailer.trace >risks || exit 2
 check_job trailer || exit 2
 trace_job control ch.nc 'seq 5000 >>data/ch.nc; echo saved'
 check_job control && exit 2 # Control: another name is not accepted.

@@ -24,6 +24,6 @@ compare_job() {
 	crashcut check --quiet --baseline baseline.json job.star >report.txt || exit 2
 }
 compare_job pass # Control.
-grep 'application, unverified' report.txt || exit 2
+grep 'application, absent' report.txt || exit 2
 compare_job 'print("skipped")'
 ! grep 'application, fixed' report.txt

@@ -5,10 +5,9 @@ work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cp -r "$(dirname "$0")"/. "$work_directory" && cd "$work_directory" || exit 2
 unset CRASHCUT_CONFIG
-list_risks() { grep -oE '\{"id":"[0-9a-f]{12}"' "$1" | cut -d'"' -f4 | sed 's/$/ 2999-12-31 Accepted./'; }
 crashcut check -q --json accepted/s.star >baseline.json; [ $? = 1 ] || exit 2
 grep -q '"files":\["/preview"\]' baseline.json || exit 2
-list_risks baseline.json >risks.txt
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" accepted/s.star >risks.txt || exit 2
 crashcut check -q regression/s.star >/dev/null; [ $? = 1 ] || exit 2
 crashcut check -q regression/s.star --accepted-risks risks.txt --baseline baseline.json
 case $? in 0) echo "BUG: the entry for /preview accepts the loss of /state"; exit 1;; 1) exit 0;; *) exit 2;; esac

@@ -8,5 +8,5 @@ unset CRASHCUT_CONFIG
 # baseline.json and risks.txt are the output of 36b1068 for save.star.
 crashcut check -q save.star --baseline baseline.json --accepted-risks risks.txt >report.txt 2>&1; [ $? = 1 ] || exit 2
 grep -E 'note|^  [0-9a-f]{12}' report.txt
-grep -q 'application, known' report.txt && grep -q 'is now' report.txt && exit 0
+grep -q 'application, known' report.txt && grep -q 'is an ID' report.txt && exit 0
 echo "BUG: an unchanged bug is new, or its ID has no replacement"; exit 1

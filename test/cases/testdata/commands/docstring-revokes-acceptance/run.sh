@@ -12,6 +12,7 @@ def setup(io):
 def run(io, rank):
     file = io.open("/index")
     io.write(file, 0, '{"step": 1}')
+    io.truncate(file, 11)
     io.fsync(file)
     io.close(file)
 
@@ -20,8 +21,7 @@ def check(io):
 END
 crashcut check --quiet job.star >report
 [ $? = 1 ] || exit 2
-entry_id=$(awk '/Acceptance ID/ { id = $3 } /\[application\]/ { id = $1 } END { print id }' report)
-echo "$entry_id 2099-01-01 Known." >risks
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" job.star >risks || exit 2
 crashcut check --quiet --accepted-risks risks job.star || exit 2 # Control.
 sed -i 's/^def run.*/&\n    """Saves the index."""/' job.star
 crashcut check --quiet --accepted-risks risks job.star

@@ -5,12 +5,12 @@ work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cp -r "$(dirname "$0")"/. "$work_directory" && cd "$work_directory" || exit 2
 unset CRASHCUT_CONFIG
-list_risks() { grep -oE '\{"id":"[0-9a-f]{12}"' "$1" | cut -d'"' -f4 | sed 's/$/ 2999-12-31 Accepted./'; }
+list_ids() { grep -oE '\{"id":"[0-9a-f]{12}"' "$1" | cut -d'"' -f4; }
 crashcut check -q --json before/s.star >baseline.json; [ $? = 1 ] || exit 2
-[ "$(list_risks baseline.json | wc -l)" = 2 ] || exit 2
+[ "$(list_ids baseline.json | wc -l)" = 2 ] || exit 2
 crashcut check -q --json control.star >control.json
-[ "$(list_risks control.json | wc -l)" = 2 ] || exit 2
-crashcut check -q --json preview_only/s.star >preview.json; list_risks preview.json >risks.txt
+[ "$(list_ids control.json | wc -l)" = 2 ] || exit 2
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" preview_only/s.star >risks.txt || exit 2
 crashcut check -q after/s.star --baseline baseline.json --accepted-risks risks.txt >report.txt; status=$?
 grep -E '^[A-Z]|^  [0-9a-f]{12}' report.txt
 grep -q 'application, fixed' report.txt && { echo "BUG: the untouched bug of /fort.20 is fixed; status $status"; exit 1; }

@@ -10,5 +10,5 @@ crashcut check -q x.trace --target "$(command -v stripefs)" --accepted-risks ris
 grep -E 'note|^[A-Z]' report.txt
 [ $status = 0 ] && exit 0
 [ $status = 1 ] || exit 2
-grep -q "$(cut -d' ' -f1 risks.txt) is now" report.txt && exit 0
+grep -q "$(cut -d' ' -f1 risks.txt) is an ID" report.txt && exit 0
 echo "BUG: the ID has changed, and no replacement is printed"; exit 1

@@ -16,8 +16,7 @@ cd "$work_directory" || fail_harness "cannot enter $work_directory"
 (cd "$SOURCE_DIRECTORY" && timeout 900 go run ./test/mutants/cmd/mutants build "$work_directory" one-server-skips-fsync overwrite-stays-clean) || fail_harness "the targets did not build"
 run_crashcut check -q "$input_directory/overwrite.star" >/dev/null || fail_harness "control: the unchanged stripefs does not pass"
 run_crashcut check -q "$input_directory/overwrite.star" --target ./one-server-skips-fsync >first.txt; [ $? = 1 ] || fail_harness "the first bug is not found"
-grep -oE '^  [0-9a-f]{12} \[' first.txt | cut -c3-14 | sed 's/$/ 2999-12-31 storage3 holds only scratch data./' >risks.txt
-sed -nE 's/^ *Acceptance ID +(.*)/\1 2999-12-31 storage3 holds only scratch data./p' first.txt >>risks.txt
+"$SOURCE_DIRECTORY/test/cases/testdata/print_rules.sh" "$input_directory/overwrite.star" --target ./one-server-skips-fsync >risks.txt || exit 2
 run_crashcut check -q "$input_directory/overwrite.star" --target ./one-server-skips-fsync --seed 5 --accepted-risks risks.txt >/dev/null || report_bug "another seed is not accepted"
 { cat one-server-skips-fsync; echo; } >rebuilt && chmod +x rebuilt
 run_crashcut check -q "$input_directory/overwrite.star" --target ./rebuilt --accepted-risks risks.txt >/dev/null || report_bug "another build with the same bug is not accepted"

@@ -23,8 +23,8 @@ for flag in --server --stripefs; do
 		trace_job : data
 		crashcut check --json job.trace >baseline.json
 		trace_job sync data
-		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, fixed' || exit 2 # Control.
+		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 2 # Control.
 		trace_job : data/logs
-		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, unverified' || exit 1
+		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 1
 	done
 done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A real fix of a script is unverified if it also removes its journal at the end. Status 1: the bug shows.
+# A real fix of a script is not absent if it also removes its journal at the end. Status 1: the bug shows.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >job.star <<'END'
@@ -24,4 +24,4 @@ crashcut check --quiet --json job.star >baseline.json; [ $? = 1 ] || exit 2
 sed -i 's|# SYNC|io.fsync(journal)|' job.star
 crashcut check --quiet --baseline baseline.json job.star | grep 'application, fixed' || exit 2 # Control.
 sed -i 's|# CLEANUP|io.unlink("/run/journal")|' job.star
-crashcut check --quiet --baseline baseline.json job.star | tee /dev/stderr | grep -q 'application, fixed' || { echo "BUG: a real fix is unverified"; exit 1; }
+crashcut check --quiet --baseline baseline.json job.star | tee /dev/stderr | grep -q 'application, absent' || { echo "BUG: a real fix is not absent"; exit 1; }

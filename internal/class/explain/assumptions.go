@@ -1,0 +1,169 @@
+package explain
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+const (
+	// counterexampleLimit bounds the crashes that are shrunk for the assumptions of one finding.
+	counterexampleLimit = 64
+	// relevanceStepBudget bounds the searches that drop the needless edges of one class.
+	relevanceStepBudget = 100_000
+)
+
+// edgeKind is equal for the copies of an edge in other ranks and steps.
+type edgeKind struct {
+	required, trigger finding.OperationKind
+	relation          assumption.Relation
+	isInOneProcess    bool
+}
+
+// edgeSearch finds edges under which no crash has one finding. Counterexamples propose the edges, and only the
+// solver's proof ends the search.
+type edgeSearch struct {
+	*explainer
+	*finding.OperationIndex
+	kinds               []edgeKind
+	edges               []finding.Edge
+	counterexampleCount int
+}
+
+// listAssumptions returns report.Finding.Assumptions. Each class of c gets edges of its own, so that the assumption
+// for one file does not hide the failure of another in the same crashes.
+func (e *explainer) listAssumptions(c *cause) []string {
+	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, c.first.failure.Layer)}
+	for _, class := range c.guards {
+		if !s.excludeClass(class, c.lower) {
+			return []string{assumption.None}
+		}
+	}
+	if len(s.edges) == 0 {
+		return []string{assumption.None}
+	}
+	return s.DescribeEdges(s.edges, c.failures)
+}
+
+// excludeClass adds edges until no crash outside lower is in class, and reports whether it has succeeded.
+func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
+	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
+	class = s.table.And(class, lower.Not())
+	for appliedCount := 0; ; s.counterexampleCount++ {
+		for ; appliedCount < len(s.kinds); appliedCount++ {
+			class = s.applyKind(class, s.kinds[appliedCount], absent, present)
+		}
+		var cube guard.Cube
+		answer := s.solver.Solve(class, s.limitStepBudget(solverStepBudget), &cube)
+		if answer != guard.Satisfiable || s.counterexampleCount == counterexampleLimit {
+			return answer == guard.Unsatisfiable
+		}
+		if kill, isKill, _ := s.findCube(class, relevanceStepBudget); isKill {
+			cube = kill
+		}
+		fails := func(crash persistence.Set) bool { return s.table.Evaluate(class, crash) }
+		_, found := finding.Explain(s.graph, buildCrash(s.graph, cube), fails)
+		required, trigger := found.First, found.Second
+		if found.Kind == report.Atomicity {
+			required, trigger = trigger, required
+		}
+		if required == finding.NoNode { // The failure lasts to the end of the trace.
+			return false
+		}
+		edge, isTriggered := finding.Edge{Required: s.GetOperation(required), Trigger: s.GetOperation(trigger)}, guard.True
+		if trigger != finding.NoNode {
+			isTriggered = s.table.Or(s.listLiterals(append(slices.Clip(present[edge.Trigger]), trigger))...)
+		}
+		isComplete := s.table.And(s.listLiterals(append(slices.Clip(absent[edge.Required]), required))...)
+		class, s.edges = s.table.And(class, s.table.Or(isTriggered.Not(), isComplete)), append(s.edges, edge)
+		if kind := s.getKind(edge); !slices.Contains(s.kinds, kind) {
+			s.kinds = append(s.kinds, kind)
+		}
+	}
+}
+
+func (s *edgeSearch) getKind(edge finding.Edge) edgeKind {
+	isInOneProcess := edge.Required.Process == edge.Trigger.Process && len(edge.Trigger.Nodes) > 0
+	return edgeKind{edge.Required.Kind, edge.Trigger.Kind, s.GetRelation(edge), isInOneProcess}
+}
+
+// literalGroups holds the nodes that have one sign in a formula.
+type literalGroups map[*finding.Operation][]persistence.Node
+
+func (s *edgeSearch) groupLiterals(class guard.Guard, isPositive bool) literalGroups {
+	groups := literalGroups{}
+	s.table.VisitLiterals(class, func(node persistence.Node, isIn bool) {
+		if isIn == isPositive {
+			groups[s.GetOperation(node)] = append(groups[s.GetOperation(node)], node)
+		}
+	})
+	if isPositive {
+		groups[s.GetOperation(finding.NoNode)] = nil
+	}
+	return groups
+}
+
+// listOperations returns the operations of kind in the order of the trace.
+func (g literalGroups) listOperations(kind finding.OperationKind) []*finding.Operation {
+	operations := slices.DeleteFunc(slices.Collect(maps.Keys(g)), func(o *finding.Operation) bool { return o.Kind != kind })
+	slices.SortFunc(operations, func(a, b *finding.Operation) int { return cmp.Compare(a.Nodes[0], b.Nodes[0]) })
+	return operations
+}
+
+func (s *edgeSearch) listLiterals(nodes []persistence.Node) (literals []guard.Guard) {
+	for _, node := range nodes {
+		literals = append(literals, s.table.NewLiteral(node))
+	}
+	return literals
+}
+
+// applyKind returns class without the crashes that violate an edge of kind between its literals.
+func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present literalGroups) guard.Guard {
+	conjuncts, triggers := []guard.Guard{class}, present.listOperations(kind.trigger)
+	stepLimit := s.table.GetSolverStepCount() + relevanceStepBudget
+	for _, required := range absent.listOperations(kind.required) {
+		for _, trigger := range s.selectTriggers(kind, required, triggers) {
+			violation := s.table.And(s.listLiterals(absent[required])...).Not()
+			if len(trigger.Nodes) > 0 {
+				unordered := slices.DeleteFunc(slices.Clone(present[trigger]), func(node persistence.Node) bool {
+					return s.HasEdge(absent[required], node)
+				})
+				violation = s.table.And(violation, s.table.Or(s.listLiterals(unordered)...))
+			}
+			stepBudget := int(stepLimit - s.table.GetSolverStepCount())
+			if violation == guard.False ||
+				stepBudget > 0 && s.solver.Solve(s.table.And(class, violation), stepBudget, nil) == guard.Unsatisfiable {
+				continue
+			}
+			conjuncts = append(conjuncts, violation.Not())
+			s.edges = append(s.edges, finding.Edge{Required: required, Trigger: trigger})
+		}
+	}
+	return s.table.And(conjuncts...)
+}
+
+// selectTriggers returns, of each process, the nearest of triggers whose edge to required has kind.
+func (s *edgeSearch) selectTriggers(
+	kind edgeKind, required *finding.Operation, triggers []*finding.Operation,
+) (selected []*finding.Operation) {
+	candidates, isSelected := slices.All(triggers), map[int32]bool{}
+	if kind.relation == assumption.AtomicWith {
+		candidates = slices.Backward(triggers)
+	}
+	for _, trigger := range candidates {
+		switch {
+		case isSelected[trigger.Process], kind.isInOneProcess && trigger.Process != required.Process:
+		case kind.relation == assumption.IsAtomic && trigger != required:
+		case kind.relation == assumption.Before && trigger.Nodes[0] < required.Nodes[0] && kind.isInOneProcess:
+		case s.getKind(finding.Edge{Required: required, Trigger: trigger}) == kind:
+			isSelected[trigger.Process], selected = true, append(selected, trigger)
+		}
+	}
+	return selected
+}

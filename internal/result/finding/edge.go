@@ -1,0 +1,280 @@
+package finding
+
+import (
+	"cmp"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Operation is the unit of which an assumption speaks: the changes of one call, its return, or its other events. In
+// the layer of the file system, the changes are those of one disk call.
+type Operation struct {
+	// Nodes is ascending. It is empty for the start of the trace.
+	Nodes []persistence.Node
+	Kind  OperationKind
+	// Process is the rank of the call, or else the process of the event.
+	Process int32
+	side    side
+	// offset is that of a write, as in assumption.Operation.
+	offset string
+}
+
+// OperationKind is equal for the operations of one source line, in all ranks and steps.
+type OperationKind struct{ call, source, phase string }
+
+// Edge requires that Required has taken effect wherever Trigger has.
+type Edge struct{ Required, Trigger *Operation }
+
+// OperationIndex divides the nodes of a graph into the operations of one layer.
+type OperationIndex struct {
+	graph *persistence.Graph
+	layer task.Layer
+	start Operation
+	// changes is indexed by event, and orderedChanges has its distinct elements.
+	changes, orderedChanges []*Operation
+	events                  map[int32]*Operation
+	isScript                bool
+	// barrierCounts has the number of barriers that the rank of a call has passed. Only those order the ranks of a script.
+	barrierCounts map[*trace.Call]int
+	// publishedPaths memoizes side.getPublishedPath.
+	publishedPaths map[string]string
+}
+
+// NewOperationIndex takes time linear in the size of g.
+func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
+	t := g.Trace
+	x := &OperationIndex{
+		graph: g, layer: layer, start: Operation{Kind: OperationKind{call: "start"}}, isScript: script.IsRecordingOfRun(t),
+		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[string]string{},
+	}
+	x.barrierCounts = map[*trace.Call]int{}
+	passedCounts := map[int32]int{}
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if x.barrierCounts[call] = passedCounts[call.Rank]; call.Name == "barrier" || call.Name == "checkpoint" {
+			passedCounts[call.Rank]++
+		}
+	}
+	byCall, writtenEnds := map[*trace.Call]*Operation{}, map[string]int64{}
+	for event := range int32(len(t.Events)) {
+		first, end := g.GetPersistNodes(event)
+		if first == end {
+			continue
+		}
+		call := GetCall(g, layer, first)
+		o := byCall[call]
+		if o == nil || call == nil || layer == task.Filesystem {
+			o = x.newOperation(event, true)
+			byCall[call], x.orderedChanges = o, append(x.orderedChanges, o)
+			x.assignOffset(o, writtenEnds)
+		}
+		for x.changes[event] = o; first < end; first++ {
+			o.Nodes = append(o.Nodes, first)
+		}
+	}
+	return x
+}
+
+func (x *OperationIndex) newOperation(event int32, isChange bool) *Operation {
+	s := resolveEvent(x.graph.Trace, x.layer, event, isChange, "")
+	o := &Operation{side: s, Process: s.event.Process, Kind: OperationKind{call: s.Call}}
+	if s.call != nil {
+		o.Process, o.Kind.source = s.call.Rank, s.Source
+	}
+	switch {
+	case isChange && x.layer == task.Filesystem:
+		o.Kind = OperationKind{call: s.DiskCall, source: s.DiskSource}
+	case isChange || s.Call == "mark":
+	case s.event.Op == trace.CallEnd:
+		o.Kind.phase = assumption.Returns
+	default:
+		o.Kind.phase = assumption.Runs
+	}
+	return o
+}
+
+// assignOffset calls the offset of a program's sequential write "end", because lengths vary between its runs.
+func (x *OperationIndex) assignOffset(o *Operation, writtenEnds map[string]int64) {
+	if o.Kind.call != "write" || x.layer == task.Filesystem {
+		return
+	}
+	offset, data := o.side.event.Offset, o.side.event.Data
+	if call := o.side.call; call != nil {
+		offset, data = call.Offset, call.Data
+	}
+	if o.offset = strconv.FormatInt(offset, 10); !x.isScript && offset == writtenEnds[o.side.Path] {
+		o.offset = "end"
+	}
+	writtenEnds[o.side.Path] = max(writtenEnds[o.side.Path], offset+int64(len(data)))
+}
+
+// GetOperation returns the operation of node, which may be NoNode for the start of the trace.
+func (x *OperationIndex) GetOperation(node persistence.Node) *Operation {
+	if node == NoNode {
+		return &x.start
+	}
+	event := x.graph.GetEvent(node)
+	if x.graph.IsPersist(node) {
+		return x.changes[event]
+	}
+	if x.events[event] == nil {
+		x.events[event] = x.newOperation(event, false)
+		x.events[event].Nodes = []persistence.Node{node}
+	}
+	return x.events[event]
+}
+
+// GetRelation returns the relation of the assumption that has edge.
+func (x *OperationIndex) GetRelation(edge Edge) assumption.Relation {
+	trigger, required := edge.Trigger.side, edge.Required.side
+	switch {
+	case edge.Trigger == edge.Required:
+		return assumption.IsAtomic
+	case trigger.event == nil, x.graph.Order.HappensBefore(trigger.Event, required.Event) &&
+		(x.layer != task.Application || !x.isScript || edge.Trigger.Process == edge.Required.Process ||
+			x.barrierCounts[trigger.call] != x.barrierCounts[required.call]):
+		return assumption.AtomicWith
+	}
+	return assumption.Before
+}
+
+// HasEdge reports whether the graph orders all of required before trigger already.
+func (x *OperationIndex) HasEdge(required []persistence.Node, trigger persistence.Node) bool {
+	return !slices.ContainsFunc(required, func(node persistence.Node) bool { return !x.graph.Precedes(node, trigger) })
+}
+
+// Dates, times, durations and process IDs differ between two runs of a program.
+var (
+	volatilePathPart  = regexp.MustCompile(`\d{4}-\d\d-\d\d|\d{5,}`)
+	volatileLabelPart = regexp.MustCompile(`\d+([.:-]\d+)+|\d{5,}`)
+)
+
+// describeOperation returns the description of o without its offset, ordinal and server.
+func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
+	s, description := o.side, assumption.Operation{Call: assumption.EscapeLiteral(o.Kind.call), Phase: o.Kind.phase}
+	switch {
+	case s.event == nil:
+	case x.layer == task.Filesystem && s.Server != "":
+		description.Function = assumption.EscapeLiteral(functionPunctuation.Replace(path.Base(s.diskFunction)))
+		if s.event.Op == trace.Write {
+			description.Length = strconv.Itoa(len(s.event.Data))
+		}
+		if s.call != nil {
+			description.ClientCall = assumption.EscapeLiteral(s.Call)
+		}
+	case x.layer == task.Filesystem:
+	case x.isScript:
+		description.Path = assumption.EscapeLiteral(cmp.Or(s.getNewPath(), s.Path))
+	case s.Call == "mark":
+		description.Path = volatileLabelPart.ReplaceAllString(assumption.EscapeLiteral(s.Path), "*")
+	default:
+		name := cmp.Or(s.getNewPath(), s.Path)
+		if x.publishedPaths[name] == "" {
+			published := assumption.EscapeLiteral(s.getPublishedPath(x.graph.Trace))
+			x.publishedPaths[name] = volatilePathPart.ReplaceAllString(published, "*")
+		}
+		description.Path = x.publishedPaths[name]
+	}
+	return description
+}
+
+var functionPunctuation = strings.NewReplacer("(*", "", ")", "")
+
+// DescribeEdges returns the texts of assumptions that have all of edges, which exclude failures.
+func (x *OperationIndex) DescribeEdges(edges []Edge, failures []task.Failure) []string {
+	groups := map[assumption.Assumption][]Edge{}
+	for _, edge := range edges {
+		key := assumption.Assumption{Relation: x.GetRelation(edge)}
+		key.First, key.Second = x.describeOperation(edge.Required), x.describeOperation(edge.Trigger)
+		groups[key] = append(groups[key], edge)
+	}
+	siblings := map[assumption.Operation][]*Operation{}
+	for _, o := range x.orderedChanges {
+		description := x.describeOperation(o)
+		siblings[description] = append(siblings[description], o)
+	}
+	var assumptions []assumption.Assumption
+	for key, group := range groups {
+		qualify := x.newQualifier(key.Relation, group, siblings[key.First])
+		for _, edge := range group {
+			a := key
+			switch qualify(edge.Required, &a.First); a.Relation {
+			case assumption.AtomicWith:
+				a.First, a.Second = a.Second, a.First
+			case assumption.IsAtomic:
+				a.Second = assumption.Operation{}
+			case assumption.Before:
+			}
+			assumptions = append(assumptions, a)
+		}
+	}
+	// The edges exclude a crash whatever a restart does after it, so the rule must also name what that damages.
+	if runsRestart(x.graph.Trace, x.layer) || x.layer == task.Application && x.graph.Trace.System.ProgramPath != "" {
+		for _, file := range ListReadFiles(failures) {
+			damaged := assumption.Operation{Call: "file", Path: assumption.EscapeLiteral(file)}
+			assumptions = append(assumptions, assumption.Assumption{First: damaged, Relation: assumption.MayBeDamaged})
+		}
+	}
+	return assumption.MergeNumbers(assumptions)
+}
+
+// newQualifier returns a function that narrows the description of the Required of one of edges, if it also selects
+// siblings that need no edge. A rule then does not cover a later mistake in those.
+func (x *OperationIndex) newQualifier(
+	relation assumption.Relation, edges []Edge, siblings []*Operation,
+) func(*Operation, *assumption.Operation) {
+	isRequired := map[*Operation]bool{}
+	var triggers []persistence.Node
+	for _, edge := range edges {
+		isRequired[edge.Required] = true
+		triggers = append(triggers, edge.Trigger.Nodes[max(0, len(edge.Trigger.Nodes)-1):]...)
+	}
+	slices.Sort(triggers)
+	getLocation := func(o *Operation) string {
+		if x.layer == task.Filesystem {
+			return o.side.Server
+		}
+		return o.offset
+	}
+	type sequence struct {
+		location string
+		process  int32
+	}
+	counts, ordinals := map[sequence]int{}, map[*Operation]int{}
+	hasSafe, hasUnsafe := map[string]bool{}, map[string]bool{}
+	for _, o := range siblings {
+		location := getLocation(o)
+		counts[sequence{location, o.Process}]++
+		ordinals[o] = counts[sequence{location, o.Process}]
+		switch next, _ := slices.BinarySearch(triggers, o.Nodes[0]); {
+		case isRequired[o]:
+			hasUnsafe[location] = true
+		case relation != assumption.Before || next < len(triggers) && x.HasEdge(o.Nodes, triggers[next]):
+			hasSafe[location] = true
+		}
+	}
+	hasSafeLocation := false
+	for location := range hasSafe {
+		hasSafeLocation = hasSafeLocation || !hasUnsafe[location]
+	}
+	return func(o *Operation, description *assumption.Operation) {
+		switch {
+		case x.layer == task.Filesystem && hasSafeLocation:
+			description.Server = assumption.EscapeLiteral(o.side.Server)
+		case x.layer == task.Filesystem:
+		case hasSafe[o.offset]:
+			description.Offset, description.Ordinal = o.offset, strconv.Itoa(ordinals[o])
+		case hasSafeLocation, len(hasUnsafe) == 1 && o.offset != "end":
+			description.Offset = o.offset
+		}
+	}
+}

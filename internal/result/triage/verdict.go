@@ -1,0 +1,24 @@
+package triage
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// GetVerdict returns the verdict of a job under the accepted risks, which can change only report.VerdictFailed.
+func (r Risks) GetVerdict(jobReport report.Report) report.Verdict {
+	switch verdict := jobReport.GetVerdict(); {
+	case verdict != report.VerdictFailed || len(jobReport.Findings) == 0 || r.HasUnacceptedFinding(jobReport):
+		return verdict
+	case !jobReport.IsFullyEvaluated():
+		return report.VerdictUnknown
+	}
+	return report.VerdictAccepted
+}
+
+// HasUnacceptedFinding reports whether a job has a finding that is not an accepted risk. The assumptions of a finding
+// only grow, so a true result is final.
+func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
+	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.AcceptsFinding(finding) })
+}

@@ -1,0 +1,30 @@
+# Accepted risks as ordering assumptions
+
+## Problem
+An entry named a finding by hashes of its code site, its workload and its damage. Each hash either missed a difference, and
+accepted another bug, or saw a needless one, and revoked the entry. Six known issues were of these two kinds. `known` had the same cause.
+
+## Options
+| option | result |
+|---|---|
+| Match the printed fields | Not built. The loss of a time stamp and of the model state have equal ones. |
+| Add the rules' edges to the graph, and run the job again | Not built. `wait` and `report` apply a file to finished jobs, and a suite has thousands of graphs. An edge from a late write to an early marker also removes every other bug in that window. |
+| The client solves the stored classes under the rules | Not built. It needs the trace and the guards of each execution, which a suite does not keep. |
+| The job proves a sufficient set of edges per finding, and the client tests implication | Chosen. The report stays independent of the file, and a baseline is just another set of rules. |
+
+## Method
+For each failing class, the solver gives a crash, the shrinker gives its missing edge, and that edge is copied to the other literals
+of the same two source lines. This repeats until the class is unsatisfiable. Each class gets its own edges, and so do the classes
+behind a skipped `fail`. A rule is qualified by offset, ordinal or server only where similar calls need no edge.
+
+The test is sufficient, not necessary: handwritten rules that exclude the failures by other edges do not accept them.
+It covers the recorded executions and restarts, not the schedules that were evaluated only on the contract graph.
+
+## What failed
+- Edges alone accepted a `restart` that destroys another file after the same crash. Such rules now name the damaged files.
+- Edges alone made the two builds that skip the sync of small and of large writes equal. Disk writes now have their length.
+- Offsets revoke the rule for a log whose lines vary in length, so a traced program's sequential writes are `at end`.
+
+## `fixed`
+Comparing the code without its sync statements missed the fix `save(io, sync = True)`. Comparing the calls of the first execution
+cannot see a sync in `restart`. Either now suffices.
