@@ -20,6 +20,8 @@ import (
 const (
 	initialDirectory = "/.initial"
 	finalDirectory   = "/.final"
+	// versionsDirectory has a directory for each path of listVersions, with the files 0, 1 and so on.
+	versionsDirectory = "/.versions"
 )
 
 // NewTracedPhases returns the phases of a check for a traced program, which cannot compute what the program has
@@ -46,6 +48,7 @@ func NewTracedPhases(
 		}
 		return nodes
 	})
+	extended.getVersionNodes = sync.OnceValue(func() map[string]*snapshotNode { return listVersionNodes(recorded.Trace) })
 	c := New(loaded, recorded, extended)
 	c.marks = indexPrintedLines(recorded)
 	phases := c.GetPhases()
@@ -61,23 +64,47 @@ func NewTracedPhases(
 	return phases
 }
 
-// snapshotFileSystem adds the two snapshots to a file system. The handle of their nodes is the path.
+func listVersionNodes(t *trace.Trace) map[string]*snapshotNode {
+	nodes := map[string]*snapshotNode{versionsDirectory: {isDirectory: true}}
+	var addNode func(nodePath string, node *snapshotNode)
+	addNode = func(nodePath string, node *snapshotNode) {
+		if nodes[nodePath] == nil {
+			addNode(path.Dir(nodePath), &snapshotNode{isDirectory: true})
+			parent := nodes[path.Dir(nodePath)]
+			nodes[nodePath], parent.names = node, append(parent.names, path.Base(nodePath))
+		}
+	}
+	versions := listVersions(t)
+	for _, filePath := range slices.Sorted(maps.Keys(versions)) {
+		for index, version := range versions[filePath] {
+			addNode(fmt.Sprint(versionsDirectory, filePath, "/", index), &snapshotNode{version: &version})
+		}
+	}
+	return nodes
+}
+
+// snapshotFileSystem adds the two snapshots and the versions to a file system. The handle of their nodes is the path.
 type snapshotFileSystem struct {
 	fsview.FileSystem
-	directoryNames []string
-	getNodes       func() map[string]*snapshotNode
-	unknownName    atomic.Pointer[string]
+	directoryNames            []string
+	getNodes, getVersionNodes func() map[string]*snapshotNode
+	unknownName               atomic.Pointer[string]
 }
 
 // snapshotNode implements fsview.FileReader.
 type snapshotNode struct {
 	isDirectory, isLink bool
 	names               []string
-	content             string
+	// version, if not nil, replaces content.
+	content string
+	version *fileVersion
 }
 
 // findNode returns nil for a node of the crashed file system.
 func (s *snapshotFileSystem) findNode(handle string) *snapshotNode {
+	if strings.HasPrefix(handle, versionsDirectory) {
+		return s.getVersionNodes()[handle]
+	}
 	if !strings.HasPrefix(handle, initialDirectory) && !strings.HasPrefix(handle, finalDirectory) {
 		return nil
 	}
@@ -129,9 +156,17 @@ func (s *snapshotFileSystem) OpenFile(file fsview.Node) *fsview.File {
 	return s.FileSystem.OpenFile(file)
 }
 
-func (n *snapshotNode) GetSize(task.Context) (int64, error) { return int64(len(n.content)), nil }
+func (n *snapshotNode) GetSize(task.Context) (int64, error) {
+	if n.version != nil {
+		return n.version.size, nil
+	}
+	return int64(len(n.content)), nil
+}
 
 func (n *snapshotNode) ReadRange(_ task.Context, offset, length int64) (string, error) {
+	if n.version != nil {
+		return n.version.readRange(offset, length), nil
+	}
 	rest := n.content[min(offset, int64(len(n.content))):]
 	if length < 0 {
 		return rest, nil

@@ -1,7 +1,7 @@
 """Checks a classic netCDF file (CDF-1, CDF-2 or CDF-5) to which the program appends records.
 
 After the Nth line SAVED_LINE, the file must have N more records than at the start, with the bytes of the uncrashed run.
-The header and the fixed variables may change only before the first such line; a program that changes them later needs check.py.
+The header and the fixed variables may have an earlier content until the next such line after their change.
 """
 
 PATH = "/disk/history.nc"
@@ -81,14 +81,28 @@ def read_fixed_part(io, path):
     start = MAGIC_LENGTH + count_size
     return start, io.read_file(path, start, first_offset - start)
 
+def find_source(io, initial_count):
+    """Returns the path of the last version of the uncrashed run whose fixed part the file has, and may still have."""
+    source = "/.final" + PATH
+    versions = ["/.versions%s/%d" % (PATH, index) for index in range(len(io.list_dir("/.versions" + PATH)))]
+    versions = [version for version in versions if io.holds(version, 0, b"CDF")]
+    later_part = read_fixed_part(io, source)
+    first_part = read_fixed_part(io, versions[0])
+    for version in reversed(versions):
+        if later_part == first_part:
+            break
+        fixed_part = read_fixed_part(io, version)
+        next_line = "%s#%d" % (SAVED_LINE, max(read_layout(io, version)[1] - initial_count, 0) + 1)
+        if fixed_part != later_part and not io.reached(next_line) and io.holds(PATH, *fixed_part):
+            return version
+        later_part = fixed_part
+    return source
+
 def check(io):
-    source, has_initial = "/.final" + PATH, io.exists("/.initial" + PATH)
-    if has_initial:
-        start, fixed_part = read_fixed_part(io, "/.initial" + PATH)
-        if fixed_part != read_fixed_part(io, source)[1] and not io.reached(SAVED_LINE) and io.holds(PATH, start, fixed_part):
-            source = "/.initial" + PATH
-    count_size, final_count, first_offset, record_length, padding_length = read_layout(io, source)
+    has_initial = io.exists("/.initial" + PATH)
     initial_count = read_layout(io, "/.initial" + PATH)[1] if has_initial else 0
+    source, final_count = find_source(io, initial_count), read_layout(io, "/.final" + PATH)[1]
+    count_size, _, first_offset, record_length, padding_length = read_layout(io, source)
     if initial_count == 0 and (has_initial or io.reached(SAVED_LINE)):
         io.expect(PATH, *read_fixed_part(io, source))
     records = []

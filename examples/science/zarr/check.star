@@ -2,7 +2,7 @@
 
 A reader takes a missing chunk for fill values, so every chunk within the stored shape must have the bytes of the
 uncrashed run. After SAVED_LINE, the shape must be the final one. A script cannot decode a compressed chunk, so one that the shape
-covers in part must be the initial or the final one. A program that rewrites such a chunk twice needs an executable checker.
+covers in part must be the version for that shape or a later one. That assumes one rewrite for each shape that extends the chunk.
 """
 
 PATH = "/disk/tas"
@@ -25,6 +25,16 @@ def has_plain_rows(metadata):
 def read_metadata(io, path):
     return json.decode(str(io.read_file(path)))
 
+def list_versions(io, path):
+    """Returns the paths of the contents that path has in the uncrashed run, the oldest first."""
+    directory = "/.versions" + path
+    return ["%s/%d" % (directory, index) for index in range(len(io.list_dir(directory)))]
+
+def count_extensions(shapes, shape, ends):
+    """Returns how many of shapes extend the chunk that ends at the indexes ends, beyond what shape covers."""
+    clip_shape = lambda lengths: tuple([min(pair) for pair in zip(lengths, ends)])
+    return len({clip_shape(other): True for other in shapes if clip_shape(other) > clip_shape(shape)})
+
 def check(io):
     metadata_path = PATH + ("/zarr.json" if io.exists("/.final" + PATH + "/zarr.json") else "/.zarray")
     final = read_metadata(io, "/.final" + metadata_path)
@@ -36,21 +46,28 @@ def check(io):
         fail("%s has the shape %s after it was saved, expected %s" % (PATH, shape, final["shape"]))
     chunk_shape, prefix, separator = describe_chunks(final)
     is_initial = io.exists("/.initial" + metadata_path) and shape == read_metadata(io, "/.initial" + metadata_path)["shape"]
-    chunks = [(prefix, [])]
+    chunks = [(prefix, [], [])]
     for axis, (length, final_length, chunk_length) in enumerate(zip(shape, final["shape"], chunk_shape)):
         chunks = [
-            (key + [str(start // chunk_length)], growing_axes + ([axis] if length < min(start + chunk_length, final_length) else []))
-            for key, growing_axes in chunks
+            (
+                key + [str(start // chunk_length)],
+                ends + [start + chunk_length],
+                growing_axes + ([axis] if length < min(start + chunk_length, final_length) else []),
+            )
+            for key, ends, growing_axes in chunks
             for start in range(0, length, chunk_length)
         ]
-    items = []
-    for key, growing_axes in chunks:
+    items, shapes = [], []
+    for key, ends, growing_axes in chunks:
         row_count = shape[0] % chunk_shape[0] if growing_axes == [0] and has_plain_rows(final) else 0
-        items.append((PATH + "/" + (separator.join(key) or "0"), bool(growing_axes), is_initial, row_count, (chunk_shape or [1])[0]))
+        if growing_axes and row_count == 0 and not shapes:
+            shapes = [read_metadata(io, version)["shape"] for version in list_versions(io, metadata_path)]
+        path, extension_count = PATH + "/" + (separator.join(key) or "0"), count_extensions(shapes, shape, ends)
+        items.append((path, bool(growing_axes), is_initial, row_count, (chunk_shape or [1])[0], extension_count))
     io.for_each(items, check_chunk)
 
 def check_chunk(io, item):
-    path, is_growing, is_initial, row_count, chunk_row_count = item
+    path, is_growing, is_initial, row_count, chunk_row_count, extension_count = item
 
     # The library stores no chunk that has only fill values.
     if not io.exists("/.final" + path):
@@ -62,4 +79,7 @@ def check_chunk(io, item):
     if row_count > 0:
         io.expect(path, 0, final[:len(final) * row_count // chunk_row_count])
     elif not (is_growing and is_initial and has_initial and io.holds(path, 0, io.read_file("/.initial" + path))):
+        for version in list_versions(io, path)[-1 - extension_count:-1] if extension_count else []:
+            if io.holds(path, 0, io.read_file(version)):
+                return
         io.expect(path, 0, final)
