@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"os"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -15,7 +13,12 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "arguments.trace").stdout, "field 1 is damaged")
 	refusal := w.runCommand(2, "record", "--output", "environment.trace", "--", "env", "EXTRA_FIELDS=x", "./fields")
 	w.requireText(refusal.stderr, "the environment variable EXTRA_FIELDS,")
-	w.requireText(w.runCommand(2, "record", "--output", "exit.trace", "--", "./fields", "-exit").stderr, "must return an error")
+	w.runCommand(0, "record", "--env", "EXTRA_FIELDS=xx", "--output", "environment.trace", "--", "./fields")
+	w.requireText(w.runCommand(1, "check", "environment.trace").stdout, "field 2 is damaged")
+	refusal = w.runCommand(2, "record", "--env", "UNSET_VARIABLE", "--output", "unset.trace", "--", "./fields")
+	w.requireText(refusal.stderr, "UNSET_VARIABLE")
+	w.runCommand(0, "record", "--output", "exit.trace", "--", "./fields", "-exit")
+	w.requireText(w.runCommand(3, "check", "exit.trace").stdout, "exit status 1")
 	w.writeFile("settings", "x")
 	refusal = w.runCommand(2, "record", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
 	w.requireText(refusal.stderr, "--sandbox-read")
@@ -39,27 +42,14 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "restart.trace").stdout, "restart.star:2")
 }
 
-func TestGoProgramKeepsItsLogFile(t *testing.T) {
+func TestGoProgramWritesOnlyToItsOwnDirectory(t *testing.T) {
 	w := newWorkspace(t)
-	w.runShell(`mkdir logs && go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
-	for logPath, arguments := range map[string][]string{
-		"run.log":      {"-log=run.log"},
-		"logs/run.log": {"-log", "logs/run.log"},
-		"absolute.log": {"-log=" + w.getPath("absolute.log")},
-		"derived.log":  {"-log=derived", "-log-suffix=.log"},
-		"logs/a.log":   {"-log=" + w.getPath("logs"), "-log-suffix=/a.log"},
-		"logs/b.log":   {"-log", "logs/b", "-log-suffix=.log"},
-	} {
-		w.runCommand(0, append([]string{"record", "--output", "log.trace", "--", "./fields", "-fields=2"}, arguments...)...)
-		w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 1 is damaged")
-		w.runShell("grep saved " + logPath)
-	}
-	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-log="+w.getPath("absolute.log"), fmt.Sprint("-log-flag=", os.O_APPEND))
-	w.writeFile("logs/settings", "x")
-	for _, prefix := range []string{"run", "logs/run"} {
-		refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", "-log="+prefix, "-log-suffix=.log", "logs/settings")
-		w.requireText(refusal.stderr, "depends on its working directory")
-	}
+	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
+	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-fields=2", "-log=run.log")
+	w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 1 is damaged")
+	refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", "-log="+w.getPath("run.log"))
+	w.requireText(refusal.stderr, "can write only to its empty working directory")
+	w.runShell("test ! -e run.log")
 }
 
 func TestSnapshotsListSymbolicLinks(t *testing.T) {

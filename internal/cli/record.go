@@ -2,15 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/input"
 )
 
@@ -39,6 +42,8 @@ func newRecordCommand() *cobra.Command {
 	}
 	inputs.addFlags(command)
 	program.sandbox.addFlags(command)
+	command.Flags().StringArrayVar(&program.environment, "env", nil,
+		"give a PROGRAM with a restart the variable `NAME[=VALUE]`, which the trace stores; repeatable")
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "write the traces to `DIR`")
 	command.Flags().StringVarP(&program.outputPath, "output", "o", "", "write the trace of PROGRAM to `FILE`, which must end in .trace")
 	command.Flags().IntVar(&program.rankCount, "ranks", 0, "run `N` processes of PROGRAM (default: the script's ranks, or 1)")
@@ -48,9 +53,34 @@ func newRecordCommand() *cobra.Command {
 }
 
 type programFlags struct {
-	outputPath string
-	rankCount  int
-	sandbox    sandboxFlags
+	outputPath  string
+	rankCount   int
+	sandbox     sandboxFlags
+	environment []string
+}
+
+// formatDeclaration returns the entry of invocation.DeclarationVariable for the recorder's environment.
+func (f programFlags) formatDeclaration() (string, error) {
+	declaration := invocation.Declaration{IsSandboxDisabled: f.sandbox.isDisabled}
+	for _, path := range f.sandbox.readablePaths {
+		absolutePath, err := filepath.Abs(path)
+		if _, statErr := os.Stat(path); cmp.Or(err, statErr) != nil {
+			return "", fmt.Errorf("--sandbox-read: %w", cmp.Or(err, statErr))
+		}
+		declaration.ReadablePaths = append(declaration.ReadablePaths, absolutePath)
+	}
+	for _, variable := range f.environment {
+		name, value, hasValue := strings.Cut(variable, "=")
+		if !hasValue {
+			value, hasValue = os.LookupEnv(name)
+		}
+		if name == "" || !hasValue {
+			return "", fmt.Errorf("--env is %q; expected NAME=VALUE, or the name of a variable that is set", variable)
+		}
+		declaration.Environment = append(declaration.Environment, name+"="+value)
+	}
+	encoded, err := json.Marshal(declaration)
+	return invocation.DeclarationVariable + "=" + string(encoded), err
 }
 
 func recordProgram(command *cobra.Command, inputs inputFlags, program programFlags, arguments []string) error {
@@ -65,19 +95,21 @@ func recordProgram(command *cobra.Command, inputs inputFlags, program programFla
 	if err != nil {
 		return err
 	}
+	declaration, err := program.formatDeclaration()
+	if err != nil {
+		return err
+	}
 	targetArguments := slices.Insert(slices.Clone(arguments), dashIndex, "--")
 	if command.Flags().Changed("ranks") {
 		targetArguments = append([]string{"--ranks", strconv.Itoa(program.rankCount)}, targetArguments...)
 	}
 	recorder := target.NewRecordCommand(command.Context(), inputs.disks, inputs.seed, program.outputPath, targetArguments...)
 	recorder.Stdout, recorder.Stderr = command.OutOrStdout(), command.ErrOrStderr()
+	recorder.Env = append(recorder.Environ(), declaration)
 	if err := recorder.Run(); err != nil {
 		return fmt.Errorf("%s was not recorded: %w", arguments[dashIndex], err)
 	}
-	if err := target.RequireTrace(program.outputPath); err != nil {
-		return err
-	}
-	return verifyConfinedRestart(command.Context(), program.sandbox, program.outputPath)
+	return target.RequireTrace(program.outputPath)
 }
 
 func recordWorkloads(command *cobra.Command, inputs inputFlags, arguments []string, outputDirectory string) error {

@@ -1,172 +1,154 @@
 package record
 
 import (
-	"cmp"
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/job/sandbox"
-	"lakemoor.example/crashcut/internal/model/trace"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// setInvocation stores the encoded sdktrace.Invocation of a rank.
-func setInvocation(rank Rank, encoded []byte) error {
-	traced, isTraced := rank.(*tracedRank)
-	declared := new(sdktrace.Invocation)
-	if err := wire.Decode(encoded, declared); err != nil || !isTraced {
+// readDeclaration returns nil outside a recording, and in the sandbox of a rank.
+func readDeclaration() (declaration *invocation.Declaration, err error) {
+	if encoded, isSet := os.LookupEnv(invocation.DeclarationVariable); isSet {
+		err = json.Unmarshal([]byte(encoded), &declaration)
+	}
+	return declaration, err
+}
+
+// EnterSandbox gives a recorded rank only the inputs that it will have as a target. A program that calls DeclareTarget
+// must call it before it uses any input. It then runs the program again in a sandbox, and exits if that succeeds.
+// It returns nil in that sandbox, and in a process that is not recorded.
+func EnterSandbox() error {
+	declaration, err := readDeclaration()
+	if err != nil || declaration == nil || os.Getenv(rankVariable) == "" {
 		return err
 	}
-	system := &traced.recorder.trace.System
-	if other := system.Invocation; other != nil && !slices.Equal(other.Arguments, declared.Arguments) {
-		return fmt.Errorf("the ranks have the arguments %q and %q, but the restart has only one list", other.Arguments, declared.Arguments)
+	programPath, err := os.Executable()
+	if err = errors.Join(err, os.Unsetenv(invocation.DeclarationVariable)); err != nil {
+		return err
 	}
-	system.Invocation = declared
+	launcher := sandbox.Launcher{ReadablePaths: []string{programPath}}
+	if !declaration.IsSandboxDisabled {
+		launcher.Limits = new(sandbox.NewLocalLimits(declaration.ReadablePaths))
+	}
+	if launcher.ScratchDirectory, err = os.MkdirTemp("", "crashcut-rank-"); err != nil {
+		return err
+	}
+	err = runConfinedRank(launcher, programPath, declaration.Environment)
+	if err = errors.Join(err, sandbox.RemoveTree(launcher.ScratchDirectory)); err == nil {
+		os.Exit(0)
+	}
+	return err
+}
+
+// A rank that silently lacks an input would be judged with other settings than the user intends. The functions below
+// turn that mistake into an error.
+
+// runConfinedRank also returns an error if the rank looks for a file of the user that its sandbox hides.
+func runConfinedRank(launcher sandbox.Launcher, programPath string, environment []string) error {
+	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
+	command.Env = slices.Concat(command.Env, environment, []string{rankVariable + "=" + os.Getenv(rankVariable)})
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.ExtraFiles = []*os.File{os.NewFile(inheritedDescriptor, "launcher")}
+	if err := validateEnvironment(programPath, command.Env); err != nil {
+		return err
+	}
+	var hiddenPath string
+	visitPath := func(path string) {
+		_, privateErr := os.Stat(filepath.Join(launcher.ScratchDirectory, path))
+		isHidden := !filepath.IsAbs(path) && privateErr != nil
+		if filepath.IsAbs(path) { // The Go runtime and its standard library read the machine's settings.
+			isHidden = launcher.HidesPath(path) && !sandbox.IsWithin(path, "/sys") && !sandbox.IsWithin(path, "/etc")
+		}
+		if info, err := os.Stat(path); isHidden && err == nil && info.Mode().IsRegular() {
+			hiddenPath = path
+		}
+	}
+	for _, argument := range initialArguments { // Only the restart may use it.
+		if path := argument[strings.Index(argument, "=")+1:]; filepath.IsAbs(path) {
+			visitPath(path)
+		}
+	}
+	switch err := sandbox.WatchLookups(command.Run, visitPath); {
+	case hiddenPath != "":
+		const format = "the program uses the local file %s, which its sandbox hides; " +
+			"use the absolute path, and pass it as --sandbox-read to record and to check"
+		return fmt.Errorf(format, hiddenPath)
+	case command.ProcessState == nil:
+		return errors.Join(err, sandbox.ErrUnsupported)
+	case err != nil:
+		const format = "the rank ended with %w in its sandbox, where it has only the inputs of --sandbox-read and --env, " +
+			"and can write only to its empty working directory"
+		return fmt.Errorf(format, err)
+	}
 	return nil
 }
 
-// addArguments stores the arguments of the program in each execution.
-func addArguments(executions []*Trace, arguments []string) {
+// validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program
+// but not in the recorder, which links the same runtime and SDK. Reading a variable makes no system call.
+func validateEnvironment(programPath string, declared []string) error {
+	peer, err := unix.GetsockoptUcred(inheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return err
+	}
+	program, programErr := os.ReadFile(programPath)
+	recorder, recorderErr := os.ReadFile(fmt.Sprint("/proc/", peer.Pid, "/exe"))
+	if err := errors.Join(programErr, recorderErr); err != nil {
+		return err
+	}
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		isDeclared := slices.ContainsFunc(declared, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+		if !isDeclared && bytes.Contains(program, []byte(name)) && !bytes.Contains(recorder, []byte(name)) {
+			const format = "the program names the environment variable %s, which its sandbox lacks; " +
+				"pass --env %[1]s to store its value in the trace, or --env %[1]s= for an empty one"
+			return fmt.Errorf(format, name)
+		}
+	}
+	return nil
+}
+
+// setArguments stores the encoded arguments of a rank.
+func setArguments(rank Rank, encoded []byte) error {
+	traced, isTraced := rank.(*tracedRank)
+	if !isTraced {
+		return nil
+	}
+	system, arguments := &traced.recorder.trace.System, invocation.DecodeList(encoded)
+	if other := system.Invocation; other != nil && !slices.Equal(other.Arguments, arguments) {
+		const format = "the ranks have the arguments %q and %q, but the restart has only one list"
+		return fmt.Errorf(format, other.Arguments, arguments)
+	}
+	system.Invocation = &sdktrace.Invocation{Arguments: arguments}
+	return nil
+}
+
+// addInputs stores the arguments and the declared inputs of the program in each execution.
+func addInputs(executions []*Trace, arguments []string) error {
+	inputs := map[string][]byte{invocation.ArgumentsFile: invocation.EncodeList(arguments)}
+	declaration, err := readDeclaration()
+	if declaration != nil && len(declaration.Environment) > 0 {
+		inputs[invocation.EnvironmentFile] = invocation.EncodeList(declaration.Environment)
+	}
+	if err == nil && declaration != nil && len(declaration.ReadablePaths) > 0 {
+		inputs[invocation.LocalFilesFile], err = invocation.DescribeLocalFiles(declaration.ReadablePaths)
+	}
 	for _, recorded := range executions {
-		files := map[string][]byte{invocation.ArgumentsFile: []byte(strings.Join(append([]string{""}, arguments...), "\x00"))}
+		files := maps.Clone(inputs)
 		maps.Copy(files, recorded.Workload.Files)
 		recorded.Workload.Files = files
 	}
-}
-
-// probeFiles selects the local files of a probe. The program's main function runs again, and must not change the user's.
-type probeFiles int
-
-const (
-	readOnlyFiles probeFiles = iota
-	mirroredFiles
-	// noFiles is an empty working directory, as a target has.
-	noFiles
-)
-
-// prober runs the check of a program on its trace.
-type prober struct {
-	system    *sdktrace.System
-	tracePath string
-	// arguments are those of the target.
-	arguments []string
-	err       error
-}
-
-// runProbe returns the results of invocation.RunProbe. It does nothing after an error.
-func (p *prober) runProbe(files probeFiles, environment []string) (digest string, output []byte) {
-	original := p.system.Invocation
-	scratchDirectory, err := os.MkdirTemp(filepath.Dir(p.tracePath), "")
-	command := exec.Command(p.system.ProgramPath, original.Arguments...) //nolint:noctx // WriteTrace has no context.
-	command.Dir, command.Env = original.Directory, append(slices.Clip(environment), "TMPDIR="+scratchDirectory)
-	switch p.err = cmp.Or(p.err, err); {
-	case p.err != nil || files == readOnlyFiles:
-	case files == noFiles:
-		command.Dir, command.Args = scratchDirectory, append(command.Args[:1], p.arguments...)
-	default:
-		root, writablePaths := scratchDirectory+"/root", []string{original.Directory}
-		if !slices.Equal(p.arguments, original.Arguments) {
-			command.Args = append(command.Args[:1], replaceOutputDirectories(original, func(directory string) string {
-				writablePaths = append(writablePaths, directory)
-				return root + directory
-			})...)
-		}
-		command.Dir, p.err = root+original.Directory, createMirror(original, root, writablePaths)
-	}
-	for index, path := range original.RedirectedPaths {
-		// The copy shows whether the check depends on the content. The program may have removed the file.
-		copyPath := filepath.Join(scratchDirectory, fmt.Sprint("output", index))
-		if path != "" && files != noFiles && p.err == nil && copyFile(copyPath, path) == nil {
-			command.Args[index+1] = strings.TrimSuffix(original.Arguments[index], os.DevNull) + copyPath
-		}
-	}
-	if p.err == nil {
-		err = sandbox.RunReadOnly(scratchDirectory, func() { digest, output, p.err = invocation.RunProbe(command, p.tracePath) })
-		p.err = cmp.Or(err, p.err)
-	}
-	return digest, output
-}
-
-func copyFile(destinationPath, sourcePath string) error {
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	destination, err := os.Create(destinationPath)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(destination, source)
-	return errors.Join(err, destination.Close())
-}
-
-// verifyEnvironment returns the arguments of the target, or an error if the check of a program needs its environment or its working
-// directory. A trace stores neither, because they can hold secrets.
-func verifyEnvironment(recorded *Trace) ([]string, error) {
-	directory, err := os.MkdirTemp("", "crashcut-probe-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(directory)
-	if directory, err = filepath.Abs(directory); err == nil {
-		directory, err = filepath.EvalSymlinks(directory)
-	}
-	if err != nil {
-		return nil, err
-	}
-	p := &prober{system: &recorded.System, tracePath: filepath.Join(directory, "trace"), arguments: recorded.System.Invocation.Arguments}
-	p.err = trace.WriteFile(p.tracePath, recorded)
-	if err = p.compareProbes(); errors.Is(p.err, errors.ErrUnsupported) {
-		return recorded.System.Invocation.Arguments, nil
-	}
-	return p.arguments, cmp.Or(p.err, err)
-}
-
-// compareProbes sets p.arguments, and returns an error unless the check behaves in a target as in the recorded process.
-func (p *prober) compareProbes() error {
-	original := p.system.Invocation
-	actual, output := p.runProbe(noFiles, nil)
-	if actual == "" { // main may create a file in a directory that an argument names.
-		p.arguments = replaceOutputDirectories(original, func(string) string { return "." })
-		actual, output = p.runProbe(noFiles, nil)
-	}
-	files := readOnlyFiles
-	expected, failure := p.runProbe(files, original.Environment)
-	if expected == "" {
-		files = mirroredFiles
-		expected, _ = p.runProbe(files, original.Environment)
-	}
-	if _, message, hasBegun := strings.Cut(string(output)+"\n", invocation.ProbeStartLine); expected == "" && actual == "" && hasBegun {
-		return fmt.Errorf("the program's restart exits in a crash state; it must return an error instead\n%.1000s", message)
-	}
-	if expected == "" {
-		return fmt.Errorf("the program's restart fails with read-only local files; write them in Run, not before application.Main\n%.1000s", failure)
-	}
-	if actual == expected {
-		return nil
-	}
-	cause := "its working directory"
-	if count := sort.Search(len(original.Environment), func(count int) bool {
-		actual, _ := p.runProbe(files, original.Environment[:count])
-		return actual == expected
-	}); count > 0 {
-		name, _, _ := strings.Cut(original.Environment[count-1], "=")
-		cause = "the environment variable " + name
-	} else if !slices.Equal(p.arguments, original.Arguments) {
-		cause += " or its output directory"
-	} else if path := cmp.Or(original.RedirectedPaths...); path != "" {
-		cause += " or its output file " + path
-	}
-	return fmt.Errorf("the program's restart depends on %s, which a trace does not store; pass the setting as an argument\n%.1000s", cause, output)
+	return err
 }

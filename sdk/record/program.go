@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -34,10 +35,12 @@ const (
 	endCallMethod
 	markMethod
 	declareTargetMethod
-	declareInvocationMethod
+	// unconfinedInvocationMethod is sent by a build that does not enter a sandbox.
+	unconfinedInvocationMethod
 	// partMethod appends Value to an encoded request, which lastPartMethod completes.
 	partMethod
 	lastPartMethod
+	declareArgumentsMethod
 )
 
 // requestPartSize is the size of the parts of a request that exceeds wire.MaximumMessageSize.
@@ -66,6 +69,9 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), rankVariable+"="+fmt.Sprintf(rankVariableFormat, rank.GetIndex(), rank.GetCount()))
+	if _, isTraced := rank.(*tracedRank); isTraced { // The last value of a variable counts.
+		command.Env = slices.Insert(command.Env, 0, invocation.DeclarationVariable+"={}")
+	}
 	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{childSocket}
 	if err := errors.Join(command.Start(), childSocket.Close()); err != nil {
@@ -111,8 +117,10 @@ func applyRankRequest(rank Rank, message []byte, parts *[][]byte) ([]byte, error
 		rank.Mark(request.Name)
 	case declareTargetMethod:
 		err = setProgramTarget(rank, request.Name, string(request.Value))
-	case declareInvocationMethod:
-		err = setInvocation(rank, request.Value)
+	case unconfinedInvocationMethod:
+		err = errors.New("the program was built with an earlier version of crashcut; build it again")
+	case declareArgumentsMethod:
+		err = setArguments(rank, request.Value)
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}

@@ -1,18 +1,16 @@
 package record
 
 import (
-	"maps"
+	"errors"
 	"os"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/model/trace"
-	sdktrace "lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // ExecutablePath names the running build, even if a newer one has replaced its file.
@@ -42,11 +40,9 @@ func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error
 	}
 	executions := append([]*Trace{recorded}, furtherExecutions...)
 	if recorded.System.Invocation != nil {
-		arguments, err := verifyEnvironment(recorded)
-		if err != nil {
+		if err := addInputs(executions, recorded.System.Invocation.Arguments); err != nil {
 			return err
 		}
-		addArguments(executions, arguments)
 	}
 	return trace.WriteFile(path, executions...)
 }
@@ -58,22 +54,12 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := syscall.Getwd() // Unlike that of os.Getwd, its result has no symbolic links.
-	if err != nil {
-		return err
-	}
-	outputFiles := listOutputFiles()
-	arguments, redirectedPaths := redirectOutputFiles(initialArguments, outputFiles)
-	encoded, err := wire.Encode(sdktrace.Invocation{
-		Arguments: arguments, Environment: os.Environ(), Directory: directory,
-		OutputPaths: slices.Sorted(maps.Keys(outputFiles)), RedirectedPaths: redirectedPaths,
-	})
-	if err != nil {
-		return err
+	if os.Getenv(invocation.DeclarationVariable) != "" {
+		return errors.New("a program must call record.EnterSandbox before DeclareTarget")
 	}
 	remote := rank.(*remoteRank)
 	remote.forwardRequest(rankRequest{Method: declareTargetMethod, Name: diskFormat, Value: []byte(path)})
-	remote.forwardRequest(rankRequest{Method: declareInvocationMethod, Value: encoded})
+	remote.forwardRequest(rankRequest{Method: declareArgumentsMethod, Value: invocation.EncodeList(initialArguments)})
 	return remote.err
 }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/heap"
-	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -42,9 +41,6 @@ func Serve(buildProgram ProgramBuilder) error {
 // program prints to standard output goes to standard error. Without BuildProgram, the program executes itself
 // again with the arguments of the first trace.
 func (d Definition) Serve() error {
-	if tracePath := os.Getenv(invocation.ProbeVariable); tracePath != "" {
-		return d.printProbe(tracePath)
-	}
 	runtime.GOMAXPROCS(1)
 	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
 	heap.LimitGarbage(heap.TargetBallastSize)
@@ -96,11 +92,8 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 			return declarations, err
 		}
 	}
-	if err := s.connection.restoreArguments(t.Workload.Files[invocation.ArgumentsFile], s.definition.BuildProgram != nil); err != nil {
+	if err := s.connection.restoreInputs(t.Workload.Files, s.definition.BuildProgram != nil); err != nil {
 		return declarations, err
-	}
-	if err := s.verifyLocalFiles(t, request); err != nil {
-		return declarations, protocol.MarkTransient(err)
 	}
 	if err = s.openTrace(trace.Indexed{Trace: t, Patterns: patterns}, request.Contract); err == nil {
 		declarations.GraphDigest = s.graph.ComputeDigest()

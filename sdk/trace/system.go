@@ -16,12 +16,7 @@ type System struct {
 
 // Invocation is how a program was started. Arguments omits its name.
 type Invocation struct {
-	Arguments, Environment []string
-	Directory              string
-	// OutputPaths name the files that the program has open for output.
-	OutputPaths []string
-	// RedirectedPaths holds, for each argument, the output file for which it has os.DevNull, or "".
-	RedirectedPaths []string
+	Arguments []string
 }
 
 // CallType is one call of a storage system's client.

@@ -23,17 +23,21 @@ const diskFormat = stripefs.DiskFormat + "+restart"
 
 // Program is a parallel program on stripefs.
 type Program struct {
-	// Run is one rank.
+	// Run is one rank. Like Restart, it runs in a sandbox with only the arguments and the declared inputs.
 	Run func(session *stripefs.Session) error
 	// Restart reads the recovered file system. A crash state fails if it returns an error or panics. It must be
-	// deterministic, keep nothing between calls, and not write. The program then has its recorded arguments, but not its environment.
+	// deterministic, keep nothing between calls, and not write.
 	Restart func(client *stripefs.Client) error
 	// AfterMark, unless empty, limits Restart to the crashes after a Session.Mark with this label.
 	AfterMark string
 }
 
 // init serves a new target until it has a trace, because main may fail without the recorded arguments.
+// It confines a recorded rank before package main is initialized.
 func init() {
+	if err := record.EnterSandbox(); err != nil {
+		log.Fatal(err)
+	}
 	if len(os.Args) != 2 || os.Args[1] != target.Subcommand {
 		return
 	}

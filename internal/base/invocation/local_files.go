@@ -2,8 +2,12 @@ package invocation
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
@@ -11,18 +15,43 @@ import (
 // LocalFilesFile is the key in trace.Workload.Files of the result of DescribeLocalFiles.
 const LocalFilesFile = ".crashcut-local-files"
 
-// localFile is a path that a program may read. Hash is zero unless it is a regular file.
+// localFile is a path that a program may read. The Hash of a directory is zero in the traces of earlier releases.
 type localFile struct {
 	Path string
 	Hash digest.Hash
 }
 
-func describeLocalFile(path string) (described localFile, err error) {
+// outputExtensions are those of the files that crashcut itself may write into a declared directory.
+var outputExtensions = []string{".trace", ".witness"}
+
+// hashTree returns the hash of a regular file, or of the names and contents below a directory. It follows symbolic
+// links, except those to a directory in ancestors.
+func hashTree(path string, ancestors ...os.FileInfo) (hash digest.Hash, err error) {
 	info, err := os.Stat(path)
-	if described.Path = path; err == nil && info.Mode().IsRegular() {
-		described.Hash, err = digest.HashFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && len(ancestors) > 0:
+		return hash, nil // A dangling link.
+	case err != nil:
+		return hash, err
+	case info.Mode().IsRegular():
+		return digest.HashFile(path)
+	case !info.IsDir() || slices.ContainsFunc(ancestors, func(other os.FileInfo) bool { return os.SameFile(info, other) }):
+		return hash, nil
 	}
-	return described, err
+	entries, err := os.ReadDir(path)
+	var listing []byte
+	for _, entry := range entries {
+		if err == nil && !slices.Contains(outputExtensions, filepath.Ext(entry.Name())) {
+			hash, err = hashTree(filepath.Join(path, entry.Name()), append(ancestors, info)...)
+			listing = fmt.Appendf(listing, "%q %v\n", entry.Name(), hash)
+		}
+	}
+	return digest.HashBytes(listing), err
+}
+
+func describeLocalFile(path string) (localFile, error) {
+	hash, err := hashTree(path)
+	return localFile{path, hash}, err
 }
 
 // DescribeLocalFiles returns the argument of VerifyLocalFiles for absolutePaths.
@@ -43,7 +72,8 @@ func VerifyLocalFiles(description []byte) error {
 		return err
 	}
 	for _, expected := range files {
-		if actual, err := describeLocalFile(expected.Path); err != nil || actual != expected {
+		actual, err := describeLocalFile(expected.Path)
+		if err != nil || actual != expected && !expected.Hash.IsZero() {
 			return fmt.Errorf("%q is hidden or has changed since the recording; pass it as --sandbox-read to check, replay or the workers, "+
 				"or record again", expected.Path)
 		}

@@ -280,6 +280,6 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 func (t *orderingTest) describeHolds(holds []capture.Hold) string {
 	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.OvertakeCount - b.OvertakeCount })
 	step := t.baseline.Steps[hold.StepIndex]
-	const format = "%v of %s by task %s is held while the other tasks continue"
+	const format = "%v of %s by task %s" + trace.HeldCallSuffix
 	return fmt.Sprintf(format, step.Op, t.request.LocatePath(step.Path).Path, step.Task)
 }

@@ -31,7 +31,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	}
 	if recorded.System.ProgramPath != "" {
 		files := recorded.Workload.Files
-		checker = slices.Concat(checker, spec.Target[:], files[invocation.ArgumentsFile], files[invocation.LocalFilesFile], files[invocation.ProbeFile])
+		checker = slices.Concat(checker, spec.Target[:], files[invocation.ArgumentsFile], files[invocation.LocalFilesFile], files[invocation.EnvironmentFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatUndocumentedCode(workloadNames...))
 	if !script.IsRecordingOfRun(recorded) {

@@ -39,7 +39,7 @@ func TestCheckHashCoversTheArgumentsOfAProgram(t *testing.T) {
 		recorded.System.ProgramPath = "/program"
 		return SummarizeInputs(recorded, job.Spec{}).Configuration.CheckHash
 	}
-	for _, key := range []string{invocation.ArgumentsFile, invocation.LocalFilesFile, invocation.ProbeFile} {
+	for _, key := range []string{invocation.ArgumentsFile, invocation.LocalFilesFile, invocation.EnvironmentFile} {
 		if hashArguments(key, "\x00-strict") == hashArguments(key, "") {
 			t.Errorf("another %s gives the same CheckHash", key)
 		}

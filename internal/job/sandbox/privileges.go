@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,7 +40,7 @@ func dropPrivileges(rules policy) error {
 	for _, directory := range rules.listTemporaryDirectories() {
 		permittedAccess[directory] = writeAccess
 	}
-	if err := restrictWrites(writeAccess, permittedAccess); err != nil {
+	if err := restrictWrites(permittedAccess); err != nil {
 		return fmt.Errorf("apply the Landlock rules: %w", err)
 	}
 	return nil
@@ -53,35 +52,9 @@ func getLandlockVersion() int {
 	return int(version)
 }
 
-// RunReadOnly calls runCommand on a thread whose child processes see all files, but can write only below scratchDirectory.
-// It returns errors.ErrUnsupported, without that call, if the kernel lacks Landlock.
-func RunReadOnly(scratchDirectory string, runCommand func()) error {
-	access := uint64(writeAccess)
-	switch version := getLandlockVersion(); {
-	case version < minimumLandlockVersion:
-		return errors.ErrUnsupported
-	case version > minimumLandlockVersion:
-		access |= unix.LANDLOCK_ACCESS_FS_TRUNCATE
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
-		if err == nil {
-			err = restrictWrites(access, map[string]uint64{scratchDirectory: access, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE})
-		}
-		if err == nil {
-			runCommand()
-		}
-		result <- err
-		select {} // The thread stays restricted. Its exit would signal earlier children that have Pdeathsig.
-	}()
-	return <-result
-}
-
-// restrictWrites leaves the calling thread only the given rights of handledAccess below each directory.
-func restrictWrites(handledAccess uint64, permittedAccess map[string]uint64) error {
-	attributes := unix.LandlockRulesetAttr{Handled_access_fs: handledAccess}
+// restrictWrites leaves the calling thread only the given rights of writeAccess below each directory.
+func restrictWrites(permittedAccess map[string]uint64) error {
+	attributes := unix.LandlockRulesetAttr{Handled_access_fs: writeAccess}
 	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes), 0)
 	if errno != 0 {
 		return errno

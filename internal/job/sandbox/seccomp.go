@@ -30,9 +30,17 @@ func denySystemCalls(numbers ...uint32) error {
 // FilterSystemCalls applies the seccomp action to the calls in numbers and to those above lastNumber, and foreignAction
 // to all calls of another ABI. It affects the calling thread and its descendants, and sets no_new_privs.
 func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint32) error {
+	filter, err := buildFilter(numbers, lastNumber, action, foreignAction)
+	if err != nil {
+		return err
+	}
+	return InstallFilter(filter)
+}
+
+func buildFilter(numbers []uint32, lastNumber, action, foreignAction uint32) ([]unix.SockFilter, error) {
 	architecture, isKnown := auditArchitectures[runtime.GOARCH]
 	if !isKnown {
-		return fmt.Errorf("the architecture %s is not supported", runtime.GOARCH)
+		return nil, fmt.Errorf("the architecture %s is not supported", runtime.GOARCH)
 	}
 	const load, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
 	matched := unix.SockFilter{Code: unix.BPF_RET, K: action}
@@ -43,19 +51,26 @@ func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint3
 	for _, number := range numbers {
 		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, matched)
 	}
-	return InstallFilter(append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}))
+	return append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}), nil
 }
 
 // InstallFilter adds a seccomp filter to the calling thread and its descendants.
 func InstallFilter(filter []unix.SockFilter) error {
+	_, err := addFilter(filter, 0)
+	return err
+}
+
+// addFilter is InstallFilter with further flags of seccomp(2), whose result it returns.
+func addFilter(filter []unix.SockFilter, flags uintptr) (int, error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
+		return 0, err
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	// Without SPEC_ALLOW, Linux before 5.16 disables speculative store bypass, which slows the program.
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
-		uintptr(unsafe.Pointer(&program))); errno != 0 {
-		return errno
+	flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+	result, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return 0, errno
 	}
-	return nil
+	return int(result), nil
 }

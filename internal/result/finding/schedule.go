@@ -3,7 +3,9 @@ package finding
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	modeltrace "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -24,7 +26,7 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 			return
 		}
 	}
-	if isRerun := len(t.Checker) > 0 && t.Execution.Index > 0; isRerun && found.MissingSynchronization == "" {
+	if strings.HasSuffix(t.Execution.Description, modeltrace.HeldCallSuffix) && found.MissingSynchronization == "" {
 		const remedy = "Make the other tasks wait for the late call, with a barrier, a join or a wait."
 		if found.MissingSynchronization = "nothing prevents this order"; len(crash.Lost) == 0 {
 			found.Fix = remedy

@@ -1,0 +1,83 @@
+package sandbox
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
+)
+
+// notification is struct seccomp_notif.
+type notification struct {
+	id        uint64
+	taskID    uint32
+	_         uint32
+	number    int32
+	_         uint32
+	_         uint64
+	arguments [6]uint64
+}
+
+// notificationResponse is struct seccomp_notif_resp.
+type notificationResponse struct {
+	id    uint64
+	_     int64
+	_     int32
+	flags uint32
+}
+
+// WatchLookups returns the result of runCommand. Meanwhile it calls visitPath with each path that the Go programs which
+// runCommand starts are about to examine, or to open without O_CREAT. It needs Linux 5.5.
+func WatchLookups(runCommand func() error, visitPath func(path string)) error {
+	listeners, result := make(chan int, 1), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
+		filter, err := buildFilter([]uint32{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT}, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF,
+			unix.SECCOMP_RET_ALLOW)
+		var listener int
+		if err == nil {
+			listener, err = addFilter(filter, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+		}
+		if err != nil {
+			close(listeners)
+			result <- fmt.Errorf("install a seccomp listener: %w", err)
+			return
+		}
+		listeners <- listener
+		result <- runCommand()
+	}()
+	if listener, isInstalled := <-listeners; isInstalled {
+		defer unix.Close(listener)
+		for len(result) == 0 {
+			serveNotification(listener, visitPath)
+		}
+	}
+	return <-result
+}
+
+// serveNotification does nothing after a short timeout, or if a signal interrupts it or the notifying call.
+func serveNotification(listener int, visitPath func(path string)) {
+	const timeoutMilliseconds = 10
+	callListener := func(request uintptr, argument unsafe.Pointer) unix.Errno {
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), request, uintptr(argument))
+		return errno
+	}
+	var n notification
+	descriptors := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+	if _, err := unix.Poll(descriptors, timeoutMilliseconds); err != nil || descriptors[0].Revents&unix.POLLIN == 0 ||
+		callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)) != 0 {
+		return
+	}
+	path, err := ptrace.ReadString(int(n.taskID), n.arguments[1])
+	if isCreation := n.number == unix.SYS_OPENAT && n.arguments[2]&unix.O_CREAT != 0; err == nil && !isCreation &&
+		int32(n.arguments[0]) == unix.AT_FDCWD {
+		visitPath(path)
+	}
+	response := notificationResponse{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		errno = callListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
+	}
+}

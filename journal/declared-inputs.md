@@ -1,0 +1,15 @@
+# Recording a Go program in its sandbox
+
+A program with a `Restart` was recorded with the user's environment and files, and later ran without them. A probe compared both on a
+sample of crash states. It missed a variable that matters only after two particular losses, and needed a mirror of the working directory
+and rules that rewrote the paths of logs.
+
+Each rank now enters the target's sandbox before `main`, so the run and the restart have equal inputs by construction. The cost is that
+such a program can no longer write local files. A program without a `Restart` never runs again, and stays unconfined.
+
+That alone would silently judge other settings than the user's, where the probe had refused. Two checks keep the refusal, and neither
+samples states:
+- A seccomp listener sees each path that the rank looks up, and reports one that exists outside the sandbox. It misses a file that only
+  `Restart` opens, unless an argument names it.
+- Reading a variable makes no system call, and Go's own hook for it is internal. The recorder therefore searches the executable for the
+  names of the variables that are set. It misses computed names, and a name that occurs by chance costs one `--env NAME=`.
