@@ -1,13 +1,28 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/test/testutil"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
+
+// restoreCluster renames the directory of the stopped cluster to "abandoned", and restores sources at its addresses.
+func (w *workspace) restoreCluster(sources ...string) {
+	w.requireSuccess(os.Rename(w.getPath("cluster"), w.getPath("abandoned")))
+	credential, err := credentials.ReadFile(w.getPath("abandoned/credentials/client.json"))
+	w.requireSuccess(err)
+	w.runCommand(0, append([]string{
+		"cluster", "restore", "--coordinators", strings.Join(credential.Coordinators, ","), "--output-directory", "cluster",
+	}, sources...)...)
+}
+
+func (w *workspace) issueCredential(name, role, path string) {
+	w.runCommand(0, "cluster", "issue", name, "--role", role, "--authority", "cluster/credentials/authority.json",
+		"--output", path)
+}
 
 func TestRevocationsOutlastARestore(t *testing.T) {
 	w := newWorkspace(t)
@@ -18,27 +33,40 @@ func TestRevocationsOutlastARestore(t *testing.T) {
 			test(running)
 		})
 	}
-	runWithCluster("revocation", func(w *workspace) {
-		for name, role := range map[string]string{"ada": "developer", "node-7": "coordinator", "olga": "operator"} {
-			w.runCommand(0, "cluster", "issue", name, "--role", role, "--authority", "cluster/credentials/authority.json", "--output", name+".json")
+	copyLedgers := func(source, target string) {
+		for index := range 3 {
+			directory := w.getPath(fmt.Sprint("cluster/coordinator-", index+1)) + "/"
+			w.requireSuccess(os.RemoveAll(directory + target))
+			w.requireSuccess(os.CopyFS(directory+target, os.DirFS(directory+source)))
 		}
-		w.runCommand(0, "cluster", "revoke", "ada", "node-7")
+	}
+	runWithCluster("founding", func(*workspace) {})
+	copyLedgers("ledger", "old")
+	runWithCluster("revocation", func(w *workspace) {
+		w.issueCredential("ada", "developer", "ada.json")
+		w.issueCredential("node-7", "coordinator", "node-7.json")
+		w.runCommand(0, "cluster", "revoke", "node-7")
+		w.runCommand(0, "cluster", "backup", "--output-directory", "backup")
+		w.requireText(w.runCommand(2, "cluster", "backup", "--output-directory", "backup").stderr, "already exists")
+		w.runCommand(0, "cluster", "revoke", "ada")
 		w.runCommand(0, "nodes", "wait")
 		w.requireText(w.runCommand(5, "nodes", "--config", "node-7.json").stderr, "revoked")
 	})
-	for index := range 3 {
-		w.requireSuccess(os.RemoveAll(w.getPath(fmt.Sprint("cluster/coordinator-", index+1)))) // The oldest backup is empty.
-	}
-	runWithCluster("restore", func(w *workspace) {
-		w.Run("before nodes wait", func(t *testing.T) {
-			var violation error
-			if w.newCommand("status", "--config", "ada.json").Run() == nil {
-				violation = errors.New("status exited with 0 for a revoked developer")
-			}
-			testutil.ExpectKnownBug(t, "a restore undoes later revocations until their operator runs `nodes wait`", violation)
-		})
+	copyLedgers("old", "ledger")
+	runWithCluster("old disks", func(w *workspace) {
 		w.runCommand(0, "nodes", "wait")
 		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "revoked")
+	})
+	for index := range 3 {
+		w.requireSuccess(os.RemoveAll(w.getPath(fmt.Sprint("cluster/coordinator-", index+1))))
+	}
+	w.requireText(w.runCommand(5, "cluster", "up", "--data-directory", "cluster").stderr, "cluster restore")
+	w.restoreCluster("backup")
+	runWithCluster("restore", func(w *workspace) {
+		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "another cluster")
+		w.issueCredential("node-7", "coordinator", "new-node-7.json")
+		w.requireText(w.runCommand(5, "nodes", "--config", "new-node-7.json").stderr, "revoked")
+		w.issueCredential("olga", "operator", "olga.json")
 		w.runCommand(0, "cluster", "revoke", "operator", "--config", "olga.json")
 	})
 	runWithCluster("start with a revoked operator", func(w *workspace) {

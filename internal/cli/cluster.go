@@ -28,6 +28,8 @@ func newClusterCommand() *cobra.Command {
 		newClusterInitCommand(),
 		newClusterIssueCommand(),
 		newRevokeCommand(),
+		newClusterBackupCommand(),
+		newClusterRestoreCommand(),
 	)
 	return command
 }
@@ -102,43 +104,66 @@ func validateCoordinatorCount(count int) error {
 }
 
 func newClusterInitCommand() *cobra.Command {
-	var coordinators, storageNodes []string
+	var addresses addressOptions
 	var outputDirectory string
 	command := &cobra.Command{
 		Use:   "init --coordinators HOST:PORT,... --output-directory DIR",
 		Short: "Create the credentials of a cluster of several machines",
-		Long: `Create a certificate authority and write four files to DIR:
+		Long: `Create a cluster ID with its certificate authority, and write five files to DIR:
 
   coordinator.json  for each coordinator and storage node
   worker.json       for each worker
   client.json       for the operator
-  authority.json    issues further credentials; no node needs it`,
+  authority.json    issues further credentials; no node needs it
+  founding-token    for the first start of one coordinator, which removes it`,
 		Example: "  crashcut cluster init --coordinators a:7400,b:7400,c:7400 --output-directory credentials",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			authorityPath := filepath.Join(outputDirectory, credentials.AuthorityFileName)
-			if err := errors.Join(validateCoordinatorCount(len(coordinators)), validateAddresses(slices.Concat(coordinators, storageNodes)),
-				requireAbsent(authorityPath, filepath.Join(outputDirectory, credentials.CoordinatorFileName),
-					filepath.Join(outputDirectory, credentials.WorkerFileName), filepath.Join(outputDirectory, credentials.ClientFileName))); err != nil {
+			if err := requireAbsent(authorityPath, filepath.Join(outputDirectory, credentials.CoordinatorFileName),
+				filepath.Join(outputDirectory, credentials.WorkerFileName),
+				filepath.Join(outputDirectory, credentials.ClientFileName)); err != nil {
 				return err
 			}
-			authority, err := credentials.NewAuthority(coordinators)
+			authority, err := addresses.newAuthority()
 			if err != nil {
 				return err
 			}
-			authority.StorageNodes = storageNodes
-			if err := authority.WriteDirectory(outputDirectory); err != nil {
+			if err := authority.InitializeDirectory(outputDirectory); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote the credentials to %s. Keep %s off the nodes.\n", outputDirectory, authorityPath)
+			fmt.Fprintf(command.OutOrStdout(), "Wrote the credentials of the cluster %s to %s. Keep %s off the nodes.\n",
+				authority.GetClusterID(), outputDirectory, authorityPath)
 			return nil
 		},
 	}
-	command.Flags().StringSliceVar(&coordinators, "coordinators", nil, "`HOST:PORT` of each coordinator, separated by commas")
-	command.Flags().StringSliceVar(&storageNodes, "storage-nodes", nil, "`HOST:PORT` of each additional storage node, separated by commas")
+	addresses.addFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", "", "`DIR` that receives the files")
-	requireFlags(command, "coordinators", "output-directory")
+	requireFlags(command, "output-directory")
 	return command
+}
+
+// addressOptions are the flags that name the nodes of a new cluster.
+type addressOptions struct{ coordinators, storageNodes []string }
+
+func (o *addressOptions) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVar(&o.coordinators, "coordinators", nil, "`HOST:PORT` of each coordinator, separated by commas")
+	flags.StringSliceVar(&o.storageNodes, "storage-nodes", nil,
+		"`HOST:PORT` of each additional storage node, separated by commas")
+	requireFlags(command, "coordinators")
+}
+
+func (o *addressOptions) newAuthority() (*credentials.Authority, error) {
+	addresses := slices.Concat(o.coordinators, o.storageNodes)
+	if err := errors.Join(validateCoordinatorCount(len(o.coordinators)), validateAddresses(addresses)); err != nil {
+		return nil, err
+	}
+	authority, err := credentials.NewAuthority(o.coordinators)
+	if err == nil {
+		authority.StorageNodes = o.storageNodes
+	}
+	return authority, err
 }
 
 func validateAddresses(addresses []string) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,9 @@ The same command line serves for the first start, for a restart, and after the l
 directory. A starting coordinator cannot know whether its disk is current, so it waits until it has
 heard from both others (or, of five, from three that are running).
 
+A new cluster starts when one coordinator has the founding-token of 'crashcut cluster init'. It removes
+that file, so that the cluster is founded only once.
+
 To replace a dead machine at a new address, start a coordinator there with --replace.`,
 		Example: `  crashcut coordinator --credentials coordinator.json --data-directory /var/lib/crashcut --address host1:7400
   crashcut coordinator --credentials coordinator.json --data-directory /var/lib/crashcut --address host4:7400 --replace host1:7400`,
@@ -38,6 +42,9 @@ To replace a dead machine at a new address, start a coordinator there with --rep
 			}
 			if config.Credential, err = readNodeCredential(options.credentialPath, credentials.Coordinator); err != nil {
 				return err
+			}
+			if config.FoundingToken == "" {
+				config.FoundingToken = credentials.GetFoundingToken(filepath.Dir(options.credentialPath))
 			}
 			lock, err := node.LockDirectory(options.dataDirectory)
 			if err != nil {
@@ -59,6 +66,8 @@ To replace a dead machine at a new address, start a coordinator there with --rep
 	flags, defaults := command.Flags(), coordinator.DefaultLimits
 	flags.StringSliceVar(&config.Peers, "peers", nil, "`HOST:PORT,...` of all coordinators (default: those in --credentials)")
 	flags.StringVar(&config.ReplacedAddress, "replace", "", "take over from the dead coordinator at `HOST:PORT`")
+	flags.StringVar((*string)(&config.FoundingToken), "founding-token", "",
+		"`FILE` that permits the first start of the cluster (default: founding-token beside --credentials)")
 	flags.IntVar(&config.Limits.ActiveJobCount, "maximum-active-jobs", defaults.ActiveJobCount, "refuse new jobs while `N` are queued or running")
 	flags.IntVar(&config.Limits.DeveloperJobCount, "maximum-developer-jobs", defaults.DeveloperJobCount, "the same for the `N` jobs of one developer")
 	flags.IntVar(&config.Limits.PendingUnitCount, "maximum-pending-units", defaults.PendingUnitCount, "refuse new jobs while `N` work units are pending")

@@ -50,9 +50,10 @@ func newNodesCommand() *cobra.Command {
 
 func printNodes(output io.Writer, nodes api.NodeList) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "COORDINATOR\tSTATE\tLOG INDEX\tBLOBS")
+	fmt.Fprintln(table, "COORDINATOR\tSTATE\tLOG INDEX\tBLOBS\tCLUSTER/MEMBER")
 	for _, member := range nodes.Coordinators {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", render.EscapeText(member.Address), member.State, member.LogIndex, describeBlobs(member.Blobs))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s/%d\n", render.EscapeText(member.Address), member.State, member.LogIndex,
+			describeBlobs(member.Blobs), render.EscapeText(nodes.ClusterID), member.MemberID)
 	}
 	if len(nodes.StorageNodes) > 0 {
 		fmt.Fprintln(table, "\nSTORAGE NODE\tSTATE\tBLOBS")
@@ -176,7 +177,7 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Reject the credentials of a name, or one certificate, from now on",
 		Long: `Reject all credentials that were issued to NAME in any role, present and future, or the one
 certificate with a serial number. A revocation is permanent, and leaves submitted jobs running.
-It needs an operator's credential, beside which it keeps a copy that 'nodes wait' repeats after a restore.`,
+It needs an operator's credential, beside which it keeps a copy that 'nodes wait' repeats.`,
 		Example: "  crashcut cluster revoke alice\n  crashcut cluster revoke --serial 5f3a9c",
 		RunE: func(command *cobra.Command, names []string) error {
 			var request api.RevokeRequest

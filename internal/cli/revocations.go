@@ -14,7 +14,8 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
-// A backup lacks the later revocations, so the operator's machine keeps a copy of them.
+// Old directories on a majority of the coordinators lack the later revocations, so the
+// operator's machine keeps a copy of them.
 
 // getRevocationDirectory returns the directory beside the credential that has one file for each revoked key of its cluster.
 func (c *connection) getRevocationDirectory() string {

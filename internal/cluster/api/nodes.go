@@ -25,6 +25,8 @@ type Leader struct {
 	Term    uint64 `json:"term"`
 	// Coordinators has the addresses of all members.
 	Coordinators []string `json:"coordinators"`
+	// Revoked has the keys of the RevokeRequests that the coordinator has applied.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // VerifyRequest is repeated until every node has BlobStatus.IsVerified.
@@ -35,6 +37,7 @@ type VerifyRequest struct {
 
 // NodeList is the leader's view of the cluster.
 type NodeList struct {
+	ClusterID    string        `json:"cluster_id"`
 	Coordinators []Coordinator `json:"coordinators"`
 	StorageNodes []StorageNode `json:"storage_nodes,omitempty"`
 	// Workers has the live workers, and LostWorkers those that have recently stopped or restarted.
@@ -105,6 +108,8 @@ func (s BlobStatus) String() string {
 // Coordinator is one member of the replication group.
 type Coordinator struct {
 	StorageNode
+	// MemberID changes with each replacement, and is never used again in the cluster.
+	MemberID uint64 `json:"member_id"`
 	// IsLeader is set even while the leader's state is NodeCatchingUp.
 	IsLeader bool `json:"is_leader"`
 	// LogIndex is the last log entry that the member is known to store.

@@ -30,16 +30,21 @@ func (s *Service) storeBase(hash digest.Hash) (*delta.Base, error) {
 		if s.store.isWholeCopy(hash) && s.reportCorruption(s.store.retainCopy(hash)) == nil {
 			return nil, nil
 		}
-		var encoded bytes.Buffer
-		if err := encodeBlob(&encoded, bytes.NewReader(base.GetContent())); err != nil {
-			return nil, err
-		}
 		if err := s.store.checkFreeSpace(s.config.MinimumFreeBytes / 2); err != nil {
 			return nil, err
 		}
-		return nil, s.store.putCopy(hash, &encoded)
+		return nil, s.store.putBase(hash, base)
 	})
 	return base, err
+}
+
+// putBase stores a whole copy of base.
+func (s *store) putBase(hash digest.Hash, base *delta.Base) error {
+	var encoded bytes.Buffer
+	if err := encodeBlob(&encoded, bytes.NewReader(base.GetContent())); err != nil {
+		return err
+	}
+	return s.putCopy(hash, &encoded)
 }
 
 // maintainBases adds the bases that the node needs to isLive, and restores their copies. It returns

@@ -52,7 +52,8 @@ func rejectRevokedServer(ctx context.Context, revokedKeys map[string]bool, cance
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		connection := info.Conn.(*tls.Conn)
-		if identity, err := credentials.GetServerIdentity(connection); err != nil || api.IsRevoked(revokedKeys, identity) {
+		identity, err := credentials.GetServerIdentity(new(connection.ConnectionState()))
+		if err != nil || api.IsRevoked(revokedKeys, identity) {
 			cancel(errRevokedServer)
 			_ = connection.NetConn().Close() // The transport may write a request although it is canceled.
 		}

@@ -98,7 +98,10 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s := &Service{config: config, client: NewClient(config.Credential), mux: http.NewServeMux(),
 		tracker:          tracker{sources: map[digest.Hash][]source{}},
 		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
-	var err error
+	err := claimDirectory(config.Directory, config.Credential.GetClusterID())
+	if err != nil {
+		return nil, err
+	}
 	if s.store, err = openStore(config.Directory, s.storeBase); err != nil {
 		return nil, err
 	}

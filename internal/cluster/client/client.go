@@ -28,8 +28,6 @@ const (
 	probeTimeout          = 2 * time.Second
 	// memberListLifetime is shorter than the replacement of all coordinators, one after another.
 	memberListLifetime = 2 * time.Second
-	// memberListTimeout is the age of the member list beyond which a failure also probes the initial addresses.
-	memberListTimeout = 15 * time.Second
 	// The delay before a retry grows by retryDelayStep. Its maximum lets a worker announce its units to
 	// a new leader long before they are granted again.
 	retryDelayStep    = 25 * time.Millisecond
@@ -42,10 +40,9 @@ type Client struct {
 	// RetryTimeout may be changed before the first call.
 	RetryTimeout time.Duration
 
-	httpClient *http.Client
-	session    string
-	// initialAddresses is the argument of New.
-	initialAddresses []string
+	httpClient  *http.Client
+	revocations *revocationFilter
+	session     string
 
 	mutex     sync.Mutex
 	addresses []string
@@ -72,15 +69,16 @@ type route struct {
 
 // New returns a client of the cluster that has a coordinator at one of addresses, which is not empty.
 func New(addresses []string, tlsConfig *tls.Config) *Client {
+	revocations := newRevocationFilter(api.NewHTTPClient(tlsConfig), slices.Clone(addresses))
 	c := &Client{
 		RetryTimeout: DefaultRetryTimeout,
-		httpClient:   api.NewHTTPClient(tlsConfig),
+		httpClient:   &http.Client{Transport: revocations},
+		revocations:  revocations,
 		isProbing:    map[string]bool{},
 		session:      rand.Text(),
 		addresses:    slices.Clone(addresses),
 		listedAt:     time.Now(),
 	}
-	c.initialAddresses = c.addresses
 	c.setRoute(addresses[0])
 	return c
 }
@@ -88,7 +86,8 @@ func New(addresses []string, tlsConfig *tls.Config) *Client {
 // NewForWorker is New for a worker, whose heartbeats keep a multiplexed connection open.
 func NewForWorker(addresses []string, tlsConfig *tls.Config) *Client {
 	c := New(addresses, tlsConfig)
-	c.httpClient.Transport = multiplex.NewTransport(c.httpClient.Transport.(*http.Transport))
+	unfiltered := c.revocations.unfiltered
+	unfiltered.Transport = multiplex.NewTransport(unfiltered.Transport.(*http.Transport))
 	return c
 }
 

@@ -23,13 +23,6 @@ func (c *Client) leaveRoute(failed *route, leader string) {
 	if leader != failed.address {
 		c.setRoute(leader)
 	}
-	// A restore can bring back earlier members, with an earlier term.
-	if time.Since(c.listedAt) > memberListTimeout {
-		c.term = 0
-		for _, address := range c.initialAddresses {
-			c.startProbe(address, c.route)
-		}
-	}
 }
 
 // probeWhileUnresponsive probes for another leader whenever current has been unresponsive, until attempt ends.
@@ -81,6 +74,7 @@ func (c *Client) probeCoordinator(address string, current *route) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	leader, err := api.GetLeader.Call(ctx, c.httpClient, address, api.Empty{})
+	c.revocations.addKeys(leader.Revoked)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.isProbing, address)

@@ -47,7 +47,8 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func newTestCluster(t testing.TB, coordinatorCount int, configure func(*coordinator.Config)) *testCluster {
+// newStoppedCluster returns a cluster with empty directories, and without a founding token.
+func newStoppedCluster(t testing.TB, coordinatorCount int) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx}
@@ -58,20 +59,27 @@ func newTestCluster(t testing.TB, coordinatorCount int, configure func(*coordina
 	var err error
 	c.authority, err = credentials.NewAuthority(addresses)
 	requireNoError(t, err)
+	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
+	return c
+}
+
+func newTestCluster(t testing.TB, coordinatorCount int, configure func(*coordinator.Config)) *testCluster {
+	c := newStoppedCluster(t, coordinatorCount)
+	c.nodes[0].config.FoundingToken = credentials.GetFoundingToken(t.TempDir())
+	requireNoError(t, c.nodes[0].config.FoundingToken.Write(c.authority.GetClusterID()))
 	for _, node := range c.nodes {
 		if configure != nil {
 			configure(&node.config)
 		}
 		c.startNode(node)
 	}
-	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
 	return c
 }
 
 func (c *testCluster) addNode() *testNode {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(c.t, err)
-	node := &testNode{socket: socket, config: coordinator.Config{
+	node := &testNode{socket: socket, stop: func() {}, config: coordinator.Config{
 		Address: socket.Addr().String(), DataDirectory: filepath.Join(c.t.TempDir(), "data"), MinimumFreeBytes: 1,
 	}}
 	if testing.Verbose() {

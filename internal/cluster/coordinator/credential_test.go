@@ -14,7 +14,9 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/cluster/storage"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -92,20 +94,36 @@ func TestClientRejectsARevokedServer(t *testing.T) {
 	}
 }
 
+// The revoked server is first in the credential, and names itself as the only member and as the leader of a later term.
 func TestClientRejectsARevokedCoordinator(t *testing.T) {
 	t.Parallel()
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t)
-	c := newTestCluster(t, 1, nil)
+	address, c := listener.Addr().String(), newTestCluster(t, 3, nil)
 	revoked := c.issueCredential(credentials.Coordinator, "retired")
 	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{revoked.GetIdentity().Serial}}))
-	server := revoked.NewHTTPServer(api.ListBatches.NewHandler(func(context.Context, api.Empty) ([]api.Batch, error) { return nil, nil }))
-	go func() { _ = server.ServeTLS(listener, "", "") }() // It ends with Close.
-	defer server.Close()
-	credential := c.issueCredential(credentials.Developer, "ada")
-	credential.Coordinators = []string{listener.Addr().String()}
-	var violation error
-	if _, err := c.newClient(credential).ListBatches(c.ctx); err == nil {
-		violation = errors.New("the client has accepted the answer of a revoked coordinator")
+	c.waitForLeader()
+	mux := http.NewServeMux()
+	mux.Handle("/", api.ListPeers.NewHandler(func(context.Context, api.Empty) (api.PeerList, error) {
+		return api.PeerList{}, nil
+	}))
+	mux.Handle(api.GetLeader.GetPath(), api.GetLeader.NewHandler(func(context.Context, api.Empty) (api.Leader, error) {
+		return api.Leader{Address: address, Term: 99, Coordinators: []string{address}}, nil
+	}))
+	go func() { _ = node.Serve(c.ctx, revoked, listener, mux, slog.New(slog.DiscardHandler)) }() // It ends with c.ctx.
+	tlsConfig := c.issueCredential(credentials.Worker, "worker").NewClientTLS(credentials.Coordinator)
+	checkAnswer := func(caller *client.Client) error {
+		defer caller.Close()
+		caller.FindLeader()
+		if peers := testutil.RequireValue(caller.ListPeers(c.ctx))(t); len(peers.Coordinators) == 0 {
+			return errors.New("the client has accepted the answer of a revoked coordinator")
+		}
+		return nil
 	}
-	testutil.ExpectKnownBug(t, "a client believes a revoked server at a coordinator's address", violation)
+	addresses := append([]string{address}, c.authority.Coordinators[1:]...)
+	requireNoError(t, checkAnswer(client.New(addresses, tlsConfig)))
+	requireNoError(t, checkAnswer(client.NewForWorker(addresses, tlsConfig)))
+	violation := checkAnswer(client.New(addresses[:1], tlsConfig))
+	t.Run("alone", func(t *testing.T) {
+		testutil.ExpectKnownBug(t, "a client that reaches no other coordinator believes a revoked one", violation)
+	})
 }

@@ -32,7 +32,7 @@ func (m *leadershipMonitor) isDeposed(own api.Leader, replies []api.Leader) bool
 		}
 	}
 	hasMajority := supporterCount > len(replies)/2
-	if hasLaterTerm && !hasMajority { // The later term of a minority may belong to a history that a restore has abandoned.
+	if hasLaterTerm && !hasMajority { // The later term of a minority may be that of a lost election.
 		return true
 	}
 	if m.unconfirmedCount++; hasMajority || m.term != own.Term {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
-	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
@@ -21,167 +18,148 @@ const (
 	discoveryTimeout  = time.Second
 	// warningInterval is the period of the log messages about a coordinator that waits for its peers.
 	warningInterval = 5 * time.Second
-	// replacementMarkerName is a file beside the ledger. It records that the group has other addresses than at its founding.
-	replacementMarkerName = "has-replacements"
 )
-
-// The methods that coordinators call on each other.
-var (
-	// An envelope may hold a whole snapshot.
-	deliverEnvelopes = api.Method[[]replication.Envelope, *replication.Envelope]{Name: "deliver-envelopes", RequestLimit: 2 << 30}
-	describeGroup    = api.Method[api.Empty, groupDescription]{Name: "describe-group"}
-)
-
-var errNoMembership = errors.New("this coordinator has an empty disk and has not reached its peers yet")
 
 // groupDescription is what one coordinator knows of its group.
 type groupDescription struct {
-	// MemberClaim is zero if the coordinator has no slot yet.
-	replication.MemberClaim
+	Address string `json:"address"`
+	// Members is nil if it has no slot yet. It has the zero Member for a replacement that may not be committed.
+	Members      []replication.Member `json:"members"`
+	AppliedIndex uint64               `json:"applied_index"`
+	// IsUpgrading means that it has the directory of an earlier release, and no slot yet.
+	IsUpgrading bool `json:"is_upgrading"`
 	// Peers is its sorted Config.Peers.
 	Peers []string `json:"peers"`
-	// HasSeenReplacement means that it has replacementMarkerName. The group may then exist although all of Peers are empty.
-	HasSeenReplacement bool `json:"has_seen_replacement,omitempty"`
 }
 
-func (s *Server) sendEnvelopes(ctx context.Context, address string, envelopes []replication.Envelope) (*replication.Envelope, error) {
-	return deliverEnvelopes.Call(ctx, s.httpClient, address, envelopes)
-}
-
-func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) (*replication.Envelope, error) {
-	replica := s.replica.Load()
-	if replica == nil {
-		if len(envelopes) > 0 {
-			s.announcedMembers.Store(&envelopes[0].Members)
-		}
-		return nil, errNoMembership
-	}
-	return replica.Deliver(ctx, envelopes)
+func sortAddresses(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, error) {
-	status, peers := s.getStatus(), slices.Compact(slices.Sorted(slices.Values(s.config.Peers)))
-	claim := replication.MemberClaim{Slot: status.Slot, Members: status.GetMembers(), IsQuerying: status.IsQuerying}
-	_, err := os.Stat(s.config.getReplacementMarkerPath())
-	return groupDescription{MemberClaim: claim, Peers: peers, HasSeenReplacement: !errors.Is(err, fs.ErrNotExist)}, nil
-}
-
-func (c *Config) getReplacementMarkerPath() string {
-	return filepath.Join(c.DataDirectory, replacementMarkerName)
-}
-
-// recordReplacements keeps the addresses of a working group in replacementMarkerName, once a member is a replacement.
-func (s *Server) recordReplacements(context.Context, time.Duration) {
+	// The upgrade clears earlierLedger after it has created the replica, so this order never describes an empty disk.
+	hasEarlierLedger := s.earlierLedger.Load() != nil
 	status := s.getStatus()
-	hasReplacement := slices.ContainsFunc(status.Members, func(member replication.MemberStatus) bool { return member.Generation > 0 })
-	if addresses := status.GetAddresses(); hasReplacement && !status.IsQuerying && !slices.Equal(addresses, s.config.readRecordedMembers()) {
-		_ = durable.WriteFile(s.config.getReplacementMarkerPath(), []byte(strings.Join(addresses, "\n"))) // The next call repeats a failed write.
+	members := status.GetMembers()
+	if status.IsJoining {
+		members[status.Slot] = replication.Member{}
 	}
+	return groupDescription{
+		Address: s.config.Address, Members: members, AppliedIndex: status.AppliedIndex,
+		IsUpgrading: hasEarlierLedger && members == nil, Peers: sortAddresses(s.config.Peers),
+	}, nil
 }
 
-func (c *Config) readRecordedMembers() []string {
-	data, _ := os.ReadFile(c.getReplacementMarkerPath()) // A missing file names no member.
-	return strings.Fields(string(data))
-}
-
-func newSecondGroupError(address string) error {
-	return fmt.Errorf("DIR/%s on %s records that the cluster exists at other addresses; update the credentials or --peers, "+
-		"or remove that file to found a new cluster", replacementMarkerName, address)
-}
-
-// discoverGroup finds the slot of a coordinator with an empty disk. It joins the group that its peers
-// confirm, and founds a group only if every peer is empty too.
-func (s *Server) discoverGroup(ctx context.Context) (replication.State, error) {
-	own, _ := s.describeGroup(ctx, api.Empty{})
-	if len(own.Peers)%2 == 0 && s.config.ReplacedAddress == "" && slices.Contains(own.Peers, s.config.Address) {
-		return replication.State{}, fmt.Errorf("the number of coordinators is %d, expected an odd number", len(own.Peers))
+// describePeers returns the answers of the other coordinators among addresses, and the errors of those without one.
+func (s *Server) describePeers(ctx context.Context, addresses []string) ([]groupDescription, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	descriptions, failures := make([]groupDescription, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		if address != s.config.Address {
+			calls.Go(func() { descriptions[index], failures[index] = describeGroup.callPeer(ctx, s, address, api.Empty{}) })
+		}
 	}
-	warnedAt := time.Now()
-	for {
-		members, foundingError := s.collectMembers(ctx, s.addAnnouncedPeers(own.Peers))
-		if members != nil {
-			state, err := s.chooseSlot(members)
-			if err != nil {
-				err = errors.Join(err, durable.WriteFile(s.config.getReplacementMarkerPath(), nil))
-			}
-			return state, err
+	calls.Wait()
+	return slices.DeleteFunc(descriptions, func(d groupDescription) bool { return d.Address == "" }), errors.Join(failures...)
+}
+
+// getStartObstacle returns why the coordinator has no slot yet.
+func (s *Server) getStartObstacle() error {
+	if obstacle := s.startObstacle.Load(); obstacle != nil {
+		return fmt.Errorf("coordinator %s has not joined its cluster: %w", s.config.Address, *obstacle)
+	}
+	return fmt.Errorf("coordinator %s is starting", s.config.Address)
+}
+
+// waitForPeers repeats getObstacle until it returns nil, and reports the obstacles to the log and to callers.
+func (s *Server) waitForPeers(ctx context.Context, warning string, getObstacle func() error) error {
+	for warnedAt := time.Now().Add(discoveryTimeout - warningInterval); ; {
+		obstacle := getObstacle()
+		if obstacle == nil {
+			return nil
 		}
-		if own.HasSeenReplacement {
-			foundingError = errors.Join(foundingError, newSecondGroupError(s.config.Address))
-		}
-		if foundingError == nil {
-			for _, address := range own.Peers {
-				members = append(members, replication.Member{Address: address})
-			}
-			state, err := s.chooseSlot(members)
-			state.WasCurrent = true
-			return state, err
-		}
+		s.startObstacle.Store(new(errors.New(obstacle.Error()))) // The code of a peer's api.Error must not reach a client.
 		if time.Since(warnedAt) > warningInterval {
 			warnedAt = time.Now()
-			s.config.Logger.Warn("the data directory is empty; waiting for the other coordinators", "error", foundingError)
+			s.config.Logger.Warn(warning, "error", obstacle)
 		}
 		select {
 		case <-ctx.Done():
-			return replication.State{}, ctx.Err()
+			return ctx.Err()
 		case <-time.After(discoveryInterval):
 		}
 	}
 }
 
-// addAnnouncedPeers returns peers and the members of a group that has called this coordinator. After a restore, peers may lack them.
-func (s *Server) addAnnouncedPeers(peers []string) []string {
-	if members := s.announcedMembers.Load(); members != nil {
-		for _, member := range *members {
-			if !slices.Contains(peers, member.Address) {
-				peers = append(slices.Clip(peers), member.Address)
+// discoverGroup finds the slot of a coordinator with an empty disk. It joins the group of any peer, and founds one
+// only with Config.FoundingToken.
+func (s *Server) discoverGroup(ctx context.Context, disk *replication.Disk) (replication.State, error) {
+	founders := sortAddresses(s.config.Peers)
+	var members []replication.Member
+	err := s.waitForPeers(ctx, "the data directory is empty; waiting for the other coordinators", func() error {
+		addresses := founders
+		if announced := s.announcedMembers.Load(); announced != nil {
+			addresses = sortAddresses(founders, replication.ListAddresses(*announced))
+		}
+		descriptions, err := s.describePeers(ctx, addresses)
+		if members = mergeDescriptions(descriptions); members != nil {
+			return nil
+		}
+		return errors.Join(s.checkFounding(descriptions), err)
+	})
+	if err != nil {
+		return replication.State{}, err
+	}
+	if members != nil {
+		return s.chooseSlot(members)
+	}
+	if len(founders)%2 == 0 {
+		return replication.State{}, fmt.Errorf("the number of coordinators is %d, expected an odd number", len(founders))
+	}
+	state, err := s.chooseSlot(replication.NewFounders(founders))
+	if err != nil {
+		return state, err
+	}
+	s.config.Logger.Info("founding the cluster", "coordinators", founders)
+	return disk.Reset(state.Slot, state.Members, replication.Snapshot{})
+}
+
+// checkFounding returns what prevents the founding of a group with the peers that have descriptions.
+func (s *Server) checkFounding(descriptions []groupDescription) error {
+	clusterID, founders := s.config.Credential.GetClusterID(), sortAddresses(s.config.Peers)
+	if s.config.ReplacedAddress != "" {
+		return fmt.Errorf("no member of the cluster %s answers at %v", clusterID, founders)
+	}
+	if err := s.config.FoundingToken.Verify(clusterID); err != nil {
+		return fmt.Errorf("no member of the cluster %s answers at %v; start one. A new cluster needs the %s of "+
+			"'crashcut cluster init' on one coordinator (%w), and one that has lost all its disks 'crashcut cluster restore'",
+			clusterID, founders, credentials.FoundingTokenFileName, err)
+	}
+	for _, peer := range descriptions {
+		if peer.Members != nil || peer.IsUpgrading {
+			return fmt.Errorf("coordinator %s belongs to the cluster, but does not know its members yet", peer.Address)
+		}
+		if !slices.Equal(peer.Peers, founders) {
+			return fmt.Errorf("coordinator %s has the peers %v, expected %v", peer.Address, peer.Peers, founders)
+		}
+	}
+	return nil
+}
+
+// mergeDescriptions returns the greatest occupant of each slot, or nil if descriptions lack one.
+func mergeDescriptions(descriptions []groupDescription) (members []replication.Member) {
+	for _, description := range descriptions {
+		if members == nil {
+			members = description.Members
+		}
+		for slot := range min(len(members), len(description.Members)) {
+			if description.Members[slot].Compare(members[slot]) > 0 {
+				members[slot] = description.Members[slot]
 			}
 		}
 	}
-	return peers
-}
-
-// collectMembers returns the latest membership that peers confirm, or nil. The error is what
-// prevents the founding of a group.
-func (s *Server) collectMembers(ctx context.Context, peers []string) (members []replication.Member, foundingError error) {
-	var claims []replication.MemberClaim
-	for _, address := range peers {
-		if address == s.config.Address || address == s.config.ReplacedAddress {
-			continue
-		}
-		callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
-		description, err := describeGroup.Call(callContext, s.httpClient, address, api.Empty{})
-		cancel()
-		switch {
-		case err != nil:
-			foundingError = errors.Join(foundingError, err)
-		case description.Slot >= 0 && description.Slot < len(description.Members):
-			claims = append(claims, description.MemberClaim)
-			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s belongs to a group that too few of the peers %v confirm; "+
-				"start them, or if they have been replaced, update the credentials or --peers", address, s.config.Peers))
-		case description.HasSeenReplacement:
-			foundingError = errors.Join(foundingError, newSecondGroupError(address))
-		case !slices.Equal(description.Peers, peers):
-			foundingError = errors.Join(foundingError, fmt.Errorf("coordinator %s has the peers %v, expected %v", address, description.Peers, peers))
-		}
-	}
-	// A peer that is still querying may have the members of an abandoned history, so the others overrule it.
-	runningClaims := slices.DeleteFunc(slices.Clone(claims), func(claim replication.MemberClaim) bool { return claim.IsQuerying })
-	if members = confirmGroup(runningClaims, slices.Concat(s.config.Peers, s.config.readRecordedMembers())); members == nil {
-		members = confirmGroup(claims, s.config.Peers)
-	}
-	if len(claims) == 0 && s.config.ReplacedAddress != "" {
-		foundingError = errors.Join(foundingError, errors.New("no peer belongs to a group"))
-	}
-	return members, foundingError
-}
-
-// confirmGroup returns nil unless claims confirm the occupant of each slot.
-func confirmGroup(claims []replication.MemberClaim, knownAddresses []string) []replication.Member {
-	if len(claims) == 0 {
-		return nil
-	}
-	members := replication.ConfirmMembers(make([]replication.Member, len(claims[0].Members)), claims, knownAddresses)
 	if slices.Contains(members, replication.Member{}) {
 		return nil
 	}
@@ -189,10 +167,7 @@ func confirmGroup(claims []replication.MemberClaim, knownAddresses []string) []r
 }
 
 func (s *Server) chooseSlot(members []replication.Member) (replication.State, error) {
-	var addresses []string
-	for _, member := range members {
-		addresses = append(addresses, member.Address)
-	}
+	addresses := replication.ListAddresses(members)
 	if slot := slices.Index(addresses, s.config.Address); slot >= 0 {
 		return replication.State{Slot: slot, Members: members}, nil
 	}

@@ -46,13 +46,16 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
 	repeat(healthInterval, s.checkDeposition)
-	repeat(healthInterval, s.recordReplacements)
 	repeat(api.HeartbeatInterval, s.removeDeadSources)
 }
 
 // keepPeersConnected spares an election the handshakes between the followers, which otherwise exchange nothing.
+// It also logs those of another release.
 func (s *Server) keepPeersConnected(ctx context.Context, _ time.Duration) {
-	_, _ = s.collectMembers(ctx, s.getStatus().GetAddresses()) // Only the calls matter.
+	_, err := s.describePeers(ctx, s.getStatus().GetAddresses())
+	if api.HasCode(err, api.Invalid) || api.HasCode(err, api.Forbidden) {
+		s.config.Logger.Error("a coordinator is incompatible, and counts as dead", "error", err)
+	}
 }
 
 // removeDeadSources keeps the blob service from directing downloads to workers that the leader has lost.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,10 @@ const forwardTimeout = 5 * time.Second
 
 func (s *Server) getLeader(context.Context, api.Empty) (api.Leader, error) {
 	status := s.getStatus()
-	return api.Leader{Address: status.Leader, Term: status.Term, Coordinators: status.GetAddresses()}, nil
+	return api.Leader{
+		Address: status.Leader, Term: status.Term, Coordinators: status.GetAddresses(),
+		Revoked: slices.Collect(maps.Keys(*s.machine.revokedKeys.Load())),
+	}, nil
 }
 
 // getPeerVersion returns a number that changes with each part of a PeerList. The generations and the
@@ -79,9 +83,12 @@ func (s *Server) verifyNodes(ctx context.Context, request api.VerifyRequest) (no
 	}
 	// Each node answers for itself, because the replica's view may be of the node's previous process.
 	statuses := s.blobs.CollectStatuses(ctx, request.MaximumAge)
-	for _, member := range s.getStatus().Members {
+	nodes.ClusterID = s.config.Credential.GetClusterID()
+	status := s.getStatus()
+	for slot, member := range status.Members {
 		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{
 			StorageNode: describeNode(member.Address, api.NodeState(member.State), statuses),
+			MemberID:    replication.GetMemberID(status.GetMembers(), slot),
 			IsLeader:    member.State == replication.Leading, LogIndex: member.LogIndex,
 		})
 	}

@@ -23,7 +23,6 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // Each step starts as soon as its condition holds, as in an operator's script.
@@ -153,25 +152,25 @@ func TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced(t *testing.T) {
 	}
 	c.wipeNode(c.nodes[0])
 	c.startNode(c.nodes[0])
-	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
-	defer cancel()
-	_, violation := c.operator.WaitUntilRedundant(ctx, func([]api.StorageNode) {})
-	t.Run("with its original credential", func(t *testing.T) {
-		testutil.ExpectKnownBug(t, "an emptied coordinator whose credential lists no other present member waits", violation)
-	})
-	c.nodes[0].stop()
-	c.nodes[0].config.Peers = c.operator.GetCoordinators()
-	c.startNode(c.nodes[0])
 	waitUntilRedundant()
+	nodes, err := c.operator.ListNodes(c.ctx)
+	requireNoError(t, err)
+	for slot, member := range nodes.Coordinators {
+		expectedID := uint64(slot + 1)
+		if member.Address != c.nodes[0].config.Address {
+			expectedID += 3
+		}
+		if member.MemberID != expectedID || nodes.ClusterID != c.authority.GetClusterID() {
+			t.Errorf("%s is member %d of the cluster %s, expected %d", member.Address, member.MemberID, nodes.ClusterID, expectedID)
+		}
+	}
 }
 
 func TestReplacedMachinesFoundNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	t.Run("after a refusal", func(t *testing.T) { requireNoError(t, restartEmptiedOriginals(t, true, ".")) })
 	t.Run("after the removal of a ledger", func(t *testing.T) { requireNoError(t, restartEmptiedOriginals(t, false, "ledger")) })
-	t.Run("without contact", func(t *testing.T) {
-		testutil.ExpectKnownBug(t, "new disks at all addresses of an outdated credential found a second cluster", restartEmptiedOriginals(t, false, "."))
-	})
+	t.Run("without contact", func(t *testing.T) { requireNoError(t, restartEmptiedOriginals(t, false, ".")) })
 }
 
 // restartEmptiedOriginals replaces two coordinators, removes lostPath in the directory of the third, and starts the three original
@@ -202,22 +201,21 @@ func restartEmptiedOriginals(t *testing.T, hasContact bool, lostPath string) err
 	for _, original := range originals {
 		c.startNode(original)
 	}
-	timeout := 5 * time.Second
-	if !hasContact && lostPath == "." {
-		timeout = testTimeout // The known bug must also show on a slow machine.
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
 	defer cancel()
-	if _, err := c.newClient(c.issueCredential(credentials.Operator, "operator")).ListBatches(ctx); errors.Is(err, context.DeadlineExceeded) {
-		return nil
+	_, err := c.newClient(c.issueCredential(credentials.Operator, "operator")).ListBatches(ctx)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("three empty coordinators have founded a second cluster")
 	}
 	c.startNode(c.nodes[3])
-	select {
-	case err := <-c.nodes[3].result:
-		t.Fatalf("the second cluster has stopped a coordinator of the first: %v", err)
-	case <-time.After(3 * time.Second):
+	c.startNode(c.nodes[4])
+	for _, original := range originals[:2] {
+		if <-original.result == nil {
+			return errors.New("a replaced machine was not refused")
+		}
 	}
-	return errors.New("three empty coordinators have founded a second cluster")
+	c.waitForLeader()
+	return nil
 }
 
 func TestUncommittedReplacementLeavesItsLedgerUnchanged(t *testing.T) {
@@ -230,7 +228,7 @@ func TestUncommittedReplacementLeavesItsLedgerUnchanged(t *testing.T) {
 	defer httpClient.CloseIdleConnections()
 	for _, directory := range []string{t.TempDir(), c.nodes[0].config.DataDirectory} {
 		readMembers := func() []replication.Member {
-			disk, state, err := replication.OpenDisk(filepath.Join(directory, "ledger"))
+			disk, state, err := replication.OpenDisk(filepath.Join(directory, "ledger"), c.authority.GetClusterID())
 			requireNoError(t, err)
 			requireNoError(t, disk.Close())
 			return state.Members

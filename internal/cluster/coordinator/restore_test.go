@@ -3,16 +3,19 @@ package coordinator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/internal/cluster/coordinator"
+	"lakemoor.example/crashcut/internal/cluster/backup"
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
-	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -28,113 +31,161 @@ func (c *testCluster) copyDirectories(nodes []*testNode, sourceSuffix, targetSuf
 	}
 }
 
-func TestDiskOfAnAbandonedHistoryAnswersNothing(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 3, func(config *coordinator.Config) { config.SnapshotThreshold = 1 })
-	c.waitForLeader()
-	c.copyDirectories(c.nodes, "", ".monday")
-	for leafCount := range 8 {
-		c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1+leafCount))
-	}
-	c.waitForLeader()
-	c.copyDirectories(c.nodes, "", ".tuesday")
-	c.copyDirectories(c.nodes, ".monday", "")
-	var query api.JobQuery
-	query.JobIDs = c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
-	c.waitForLeader()
+func (c *testCluster) saveBackup() (directory string, summary backup.Summary) {
+	directory = filepath.Join(c.t.TempDir(), "backup")
+	summary, err := backup.Save(c.ctx, c.operator, c.issueCredential(credentials.Operator, "operator"), directory)
+	requireNoError(c.t, err)
+	return directory, summary
+}
 
-	c.copyDirectories(c.nodes[:1], ".tuesday", "")
-	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
-	defer httpClient.CloseIdleConnections()
-	_, err := api.GetJobs.Call(c.ctx, httpClient, c.nodes[0].config.Address, query)
-	requireCode(t, err, api.Unavailable)
-	c.wipeNode(c.nodes[0])
+// restoreCluster starts nodes as the cluster of c.authority, with the content of sourceDirectories.
+func (c *testCluster) restoreCluster(nodes []*testNode, sourceDirectories ...string) backup.Summary {
+	directory := filepath.Join(c.t.TempDir(), "restored")
+	summary, err := backup.Restore(c.ctx,
+		backup.RestoreConfig{SourceDirectories: sourceDirectories, Authority: c.authority, OutputDirectory: directory})
+	requireNoError(c.t, err)
+	for index, node := range nodes {
+		node.config.DataDirectory = filepath.Join(directory, fmt.Sprint("coordinator-", index+1))
+		c.startNode(node)
+	}
+	return summary
+}
+
+// requireJobs requires exactly the jobs with expectedIDs, and their traces.
+func (c *testCluster) requireJobs(expectedIDs []string) {
+	c.t.Helper()
+	if actualIDs := c.listIntactJobs(); !slices.Equal(actualIDs, slices.Sorted(slices.Values(expectedIDs))) {
+		c.t.Fatalf("the jobs are %v, expected %v", actualIDs, expectedIDs)
+	}
+}
+
+func (c *testCluster) listIntactJobs() (ids []string) {
+	list, err := c.operator.GetJobs(c.ctx, api.JobQuery{})
+	requireNoError(c.t, err)
+	blobs := blobstore.NewClient(c.issueCredential(credentials.Operator, "operator"))
+	defer blobs.Close()
+	for _, current := range list.Jobs {
+		_, err := blobs.DownloadBytes(c.ctx, current.Spec.Trace)
+		requireNoError(c.t, err)
+		ids = append(ids, current.Report.JobID)
+	}
+	return slices.Sorted(slices.Values(ids))
+}
+
+func (c *testCluster) submitTrace(content string) string {
+	submissions := c.newSubmissions(1, 1)
+	submissions[0].Spec.Trace = c.uploadBlob(content)
+	return c.submitJobs(c.operator, content, submissions)[0]
+}
+
+func requireErrorText(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected one with %q", err, expected)
+	}
+}
+
+func TestBackupStartsAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, useSmallSnapshots)
+	jobIDs := append(c.submitJobs(c.operator, "night", c.newSubmissions(8, 30)), c.submitTrace("first"))
+	requireNoError(t, c.operator.RevokeCredentials(c.ctx, api.RevokeRequest{Keys: []string{api.GetNameKey("ada")}}))
+	c.startWorkers(2, nil)
+	directory, _ := c.saveBackup()
+	c.requireCompletion(jobIDs)
+
+	for _, coordinatorCount := range []int{1, 5} {
+		restored := newStoppedCluster(t, coordinatorCount)
+		restored.restoreCluster(restored.nodes, directory)
+		restored.requireJobs(jobIDs)
+		_, err := restored.newClient(restored.issueCredential(credentials.Developer, "ada")).ListBatches(c.ctx)
+		requireCode(t, err, api.Forbidden)
+		restored.startWorkers(2, nil)
+		restored.requireCompletion(jobIDs)
+		if coordinatorCount > 1 {
+			testutil.RequireValue(restored.operator.WaitUntilRedundant(c.ctx, func([]api.StorageNode) {}))(t)
+			restored.wipeNode(restored.nodes[0])
+			restored.startNode(restored.nodes[0])
+			restored.requireJobs(jobIDs)
+		}
+	}
+	c.nodes[0].stop()
+	c.nodes[0].config.DataDirectory = directory
 	c.startNode(c.nodes[0])
-	c.waitForLeader()
-	_, err = c.operator.GetJobs(c.ctx, query)
-	requireNoError(t, err)
+	requireErrorText(t, <-c.nodes[0].result, "is a backup")
 }
 
-func TestReplacementInAnAbandonedHistoryStopsNobody(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for the timeout of a read")
-	}
+func TestDeveloperGetsNoSnapshot(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 5, nil)
-	c.waitForLeader()
-	originals := c.nodes[:5]
-	c.copyDirectories(originals, "", ".monday")
-	originals[4].stop()
-	replacement := c.addNode()
-	replacement.config.ReplacedAddress = originals[4].config.Address
-	c.startNode(replacement)
-	c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1))
-	c.waitForLeader()
-	replacement.stop()
-	c.copyDirectories(originals[:1], "", ".tuesday")
-	c.copyDirectories(originals, ".monday", "")
-	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
-	var query api.JobQuery
-	query.JobIDs = c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
-	c.waitForLeader()
-
-	c.copyDirectories(originals[:1], ".tuesday", "")
-	c.wipeNode(originals[1])
-	c.startNode(originals[1])
-	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
-	defer httpClient.CloseIdleConnections()
-	_, err := api.GetJobs.Call(c.ctx, httpClient, originals[0].config.Address, query)
-	requireCode(t, err, api.Unavailable)
-	if len(originals[4].result) > 0 {
-		t.Fatalf("an intact coordinator stopped: %v", <-originals[4].result)
-	}
-	for _, node := range originals[1:] {
-		c.waitUntil("each other coordinator has the job", func() bool {
-			_, err := api.GetJobs.Call(c.ctx, httpClient, node.config.Address, query)
-			return err == nil
-		})
-	}
+	c := newTestCluster(t, 1, nil)
+	_, err := c.newClient(c.issueCredential(credentials.Developer, "ada")).GetSnapshot(c.ctx)
+	requireCode(t, err, api.Forbidden)
 }
 
-func TestEmptyDiskDiscoversNoReplacementOfAnAbandonedHistory(t *testing.T) {
+// Two replacements that followed the backup keep running as a majority, and all credentials list them.
+func TestNothingOfAnAbandonedHistoryJoins(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)
-	c.waitForLeader()
-	originals := c.nodes[:3]
-	c.copyDirectories(originals, "", ".backup")
-	originals[2].stop()
-	replacement := c.addNode()
-	replacement.config.ReplacedAddress = originals[2].config.Address
-	c.startNode(replacement)
-	c.submitJobs(c.operator, "abandoned", c.newSubmissions(1, 1))
-	c.waitForLeader()
-	replacement.stop()
-	c.copyDirectories(originals, ".backup", "")
-	c.operator = c.newClient(c.issueCredential(credentials.Operator, "operator"))
-	c.submitJobs(c.operator, "night", c.newSubmissions(1, 1))
-	c.waitForLeader()
-
-	c.wipeNode(originals[0])
-	c.copyDirectories(originals[1:], "", ".backup") // They then wait for the third.
-	c.startNode(replacement)
-	originals[0].config.Peers = append(slices.Clone(c.authority.Coordinators), replacement.config.Address)
-	originals[0].config.ReplacedAddress = originals[0].config.Address
-	c.startNode(originals[0])
-	nodes, err := c.operator.ListNodes(c.ctx)
-	requireNoError(t, err)
-	if slices.ContainsFunc(nodes.Coordinators, func(member api.Coordinator) bool { return member.Address == replacement.config.Address }) {
-		t.Error("the group has adopted the replacement")
+	jobIDs, originals := []string{c.submitTrace("first")}, c.nodes[:3]
+	directory, _ := c.saveBackup()
+	for _, original := range originals[1:] {
+		original.stop()
+		replacement := c.addNode()
+		replacement.config.ReplacedAddress = original.config.Address
+		c.startNode(replacement)
+		c.submitTrace("abandoned " + original.config.Address)
+		c.waitForLeader()
 	}
-	for _, hasPeers := range []bool{true, false} {
-		if !hasPeers {
-			for _, node := range c.nodes {
-				node.stop()
-			}
-			c.startNode(replacement)
+	originals[0].stop()
+	abandonedDirectory, abandonedAddresses := originals[0].config.DataDirectory, c.operator.GetCoordinators()
+	abandonedCredential := c.issueCredential(credentials.Worker, "worker")
+
+	c.authority = testutil.RequireValue(credentials.NewAuthority(c.authority.Coordinators))(t)
+	operator := c.issueCredential(credentials.Operator, "operator")
+	operator.Coordinators = abandonedAddresses
+	c.operator = c.newClient(operator)
+	c.restoreCluster(originals, directory)
+	jobIDs = append(jobIDs, c.submitTrace("acknowledged"))
+	c.waitForLeader()
+	_, err := c.newClient(abandonedCredential).ListPeers(c.ctx)
+	requireCode(t, err, api.Forbidden)
+
+	for _, removedPath := range []string{"ledger", "."} {
+		originals[0].stop()
+		originals[0].config.DataDirectory, originals[0].config.Peers = abandonedDirectory, abandonedAddresses
+		c.startNode(originals[0])
+		requireErrorText(t, <-originals[0].result, "belongs to the cluster "+abandonedCredential.GetClusterID())
+		requireNoError(t, os.RemoveAll(filepath.Join(abandonedDirectory, removedPath)))
+	}
+	c.startNode(originals[0])
+	c.waitForLeader()
+	c.requireJobs(jobIDs)
+}
+
+func TestRestoreFromDirectoriesTakesTheLatestLedgerAndAnyIntactBlob(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	jobIDs := []string{c.submitTrace("first")}
+	testutil.RequireValue(c.operator.WaitUntilRedundant(c.ctx, func([]api.StorageNode) {}))(t)
+	c.nodes[0].stop()
+	jobIDs = append(jobIDs, c.submitTrace("second"))
+	var directories []string
+	for index, node := range c.nodes {
+		node.stop()
+		blobDirectory := filepath.Join(node.config.DataDirectory, "blobs")
+		if directories = append(directories, node.config.DataDirectory); index != 1 {
+			path := filepath.Join(blobDirectory, "v1", digest.HashBytes([]byte("first")).String())
+			requireNoError(t, errors.Join(os.Truncate(path, 9), os.RemoveAll(filepath.Join(blobDirectory, "journal"))))
 		}
-		if err := <-replacement.result; !errors.Is(err, replication.ErrReplaced) {
-			t.Fatalf("the replacement ended with %v, expected ErrReplaced", err)
-		}
+	}
+	restored := newStoppedCluster(t, 3)
+	restored.restoreCluster(restored.nodes, directories...)
+	restored.requireJobs(jobIDs)
+
+	damaged := newStoppedCluster(t, 1)
+	restoreSummary := damaged.restoreCluster(damaged.nodes, directories[2])
+	if _, summary := damaged.saveBackup(); summary != restoreSummary || summary.LostBlobCount != 1 || summary.JobCount != 2 {
+		t.Errorf("the summaries are %+v and %+v, expected 2 jobs and 1 lost blob", restoreSummary, summary)
 	}
 }
 
@@ -171,50 +222,6 @@ func TestFullFollowerRedirectsAResumption(t *testing.T) {
 	defer httpClient.CloseIdleConnections()
 	_, err := api.Resume.Call(c.ctx, httpClient, follower.config.Address, api.ControlRequest{})
 	requireCode(t, err, api.NotLeader)
-}
-
-func TestClientReturnsToTheAddressesOfARestoredBackup(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for the timeout of an attempt")
-	}
-	t.Parallel()
-	c := newTestCluster(t, 3, nil)
-	c.waitForLeader()
-	originals := c.nodes[:3]
-	c.copyDirectories(originals, "", ".backup")
-	for _, original := range originals {
-		original.stop()
-		replacement := c.addNode()
-		replacement.config.Peers, replacement.config.ReplacedAddress = c.operator.GetCoordinators(), original.config.Address
-		c.startNode(replacement)
-		c.waitUntil("the client lists the replacement", func() bool {
-			peers, _ := c.operator.ListPeers(c.ctx)
-			return slices.Contains(peers.Coordinators, replacement.config.Address)
-		})
-		c.waitForLeader()
-	}
-	for _, replacement := range c.nodes[3:] {
-		replacement.stop()
-	}
-	c.copyDirectories(originals, ".backup", "")
-	c.operator.RetryTimeout = time.Minute
-	_, err := c.operator.ListBatches(c.ctx)
-	requireNoError(t, err)
-}
-
-func TestBackupStartsAtANewAddress(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1, nil)
-	c.waitForLeader().stop()
-	moved := c.addNode()
-	moved.config.DataDirectory, moved.config.Peers = c.nodes[0].config.DataDirectory, []string{moved.config.Address}
-	c.startNode(moved)
-	var violation error
-	select {
-	case violation = <-moved.result:
-	case <-time.After(time.Minute):
-	}
-	testutil.ExpectKnownBug(t, "a backup starts only at its original addresses", violation)
 }
 
 func TestReplacementKeepsTheBlobsOfTheReplacedDirectory(t *testing.T) {

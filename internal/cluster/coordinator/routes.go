@@ -61,10 +61,12 @@ func (s *Server) newHandler() http.Handler {
 	addMethod(s, mux, api.VerifyNodes, nodeListAccess, s.verifyNodes)
 	addMethod(s, mux, api.Drain, operatorAccess, s.drainWorker)
 	addMethod(s, mux, api.Revoke, operatorAccess, s.revokeCredentials)
+	addMethod(s, mux, api.GetSnapshot, operatorAccess, ignoreRequest(s.getSnapshot))
 
-	addMethod(s, mux, deliverEnvelopes, coordinatorAccess, s.receiveEnvelopes)
-	addMethod(s, mux, describeGroup, coordinatorAccess, s.describeGroup)
-	addMethod(s, mux, confirmMembers, coordinatorAccess, s.confirmMembers)
+	addPeerMethod(s, mux, deliverEnvelopes, s.receiveEnvelopes)
+	addPeerMethod(s, mux, describeGroup, s.describeGroup)
+	addPeerMethod(s, mux, getLedgerCopy, s.getLedgerCopy)
+	addMethod(s, mux, deliverUnversionedEnvelopes, coordinatorAccess, s.refuseUnversionedEnvelopes)
 	addMethod(s, mux, getHealth, coordinatorAccess, s.getHealth)
 
 	mux.Handle(blobstore.PathPrefix, s.authorizeRequests(clusterAccess, s.blobs))

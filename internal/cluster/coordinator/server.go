@@ -21,6 +21,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/backup"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
@@ -51,6 +52,8 @@ type Config struct {
 	ReplacedAddress string
 	DataDirectory   string
 	Credential      *credentials.Credential
+	// FoundingToken is needed by one coordinator, at the first start of a cluster.
+	FoundingToken credentials.FoundingToken
 
 	Limits           ledger.Limits
 	MinimumFreeBytes int64
@@ -76,8 +79,12 @@ type Server struct {
 	build digest.Hash
 	// replica is nil until the coordinator knows its slot.
 	replica atomic.Pointer[replication.Replica]
-	// announcedMembers, unless nil, are those of the latest envelope that arrived while replica was nil.
+	// announcedMembers, unless nil, are those that a peer has last named while replica was nil.
 	announcedMembers atomic.Pointer[[]replication.Member]
+	// startObstacle, unless nil, is why the latest attempt to find a slot has failed.
+	startObstacle atomic.Pointer[error]
+	// earlierLedger is the content of a directory without a cluster ID, until replica is set.
+	earlierLedger atomic.Pointer[backup.LedgerCopy]
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
 
@@ -107,37 +114,28 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		return fmt.Errorf("the credential has the role %q, expected %q", role, credentials.Coordinator)
 	}
 	config.setDefaults()
-	if err := config.checkExclusion(); err != nil {
-		return err
-	}
-	disk, state, err := replication.OpenDisk(filepath.Join(config.DataDirectory, "ledger"))
+	clusterID := config.Credential.GetClusterID()
+	disk, state, err := config.openLedger()
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
-	var ownerError error
-	if len(state.Members) > 0 && state.Members[state.Slot].Address != config.Address {
-		owner := state.Members[state.Slot].Address
-		ownerError = fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, "+
-			"or if a majority keeps its addresses, pass that to --replace", config.DataDirectory, owner, config.Address)
-		if owner != config.ReplacedAddress {
-			return ownerError
-		}
-		// The blobs beside the ledger stay, because they may be the only copies of a restored backup.
-		disk.DiscardAtNextSave()
-		state = replication.State{}
-	}
 	s, err := newServer(config, disk)
 	if err != nil {
 		return err
 	}
 	defer s.httpClient.CloseIdleConnections()
 	defer s.blobs.GetClient().Close()
-	// A coordinator with a disk never answers a peer that it has no membership.
-	if len(state.Members) > 0 {
-		if err := s.createReplica(disk, state); err != nil {
-			return err
-		}
+	// A coordinator with a disk never answers a peer that it is empty.
+	if state.ClusterID != "" {
+		err = s.createReplica(disk, state)
+	} else if len(state.Members) > 0 {
+		var earlier backup.LedgerCopy
+		earlier, err = backup.NewLedgerCopy(config.Address, state)
+		s.earlierLedger.Store(&earlier)
+	}
+	if err != nil {
+		return err
 	}
 
 	group, groupContext := errgroup.WithContext(ctx)
@@ -145,28 +143,55 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 		return node.Serve(groupContext, config.Credential, listener, s.newHandler(), config.Logger)
 	})
 	group.Go(func() error {
-		if len(state.Members) == 0 {
-			state, err := s.discoverGroup(groupContext)
-			if err == nil && state.Members[state.Slot].Generation == 0 {
-				err = ownerError // A group that was founded with this address is not that of the ledger.
-			}
-			if err == nil {
-				err = s.createReplica(disk, state)
-			}
-			if err != nil {
-				return err
-			}
+		if err := s.joinGroup(groupContext, disk); err != nil {
+			return err
 		}
 		group.Go(func() error { s.blobs.Run(groupContext); return nil })
 		group.Go(func() error { s.runMaintenance(groupContext); return nil })
 		return s.replica.Load().Run(groupContext)
 	})
-	group.Go(func() error { return s.detectExclusion(groupContext) })
-	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory)
+	config.Logger.Info("coordinator started", "address", config.Address, "data_directory", config.DataDirectory,
+		"cluster_id", clusterID)
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// openLedger returns the disk, and the part of its content that this coordinator may use.
+func (c *Config) openLedger() (*replication.Disk, replication.State, error) {
+	directory := filepath.Join(c.DataDirectory, backup.LedgerDirectoryName)
+	disk, state, err := replication.OpenDisk(directory, c.Credential.GetClusterID())
+	switch {
+	case backup.IsBackup(state):
+		err = fmt.Errorf("%s is a backup; pass it to 'crashcut cluster restore'", c.DataDirectory)
+	case len(state.Members) == 0 || state.Members[state.Slot].Address == c.Address:
+		return disk, state, err
+	case state.Members[state.Slot].Address == c.ReplacedAddress:
+		// A new member has promised nothing. The blobs beside the ledger stay, because they may be the only copies.
+		disk.DiscardAtNextSave()
+		return disk, replication.State{}, nil
+	default:
+		err = fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, pass that to --replace, "+
+			"or move all coordinators with 'crashcut cluster restore'", c.DataDirectory, state.Members[state.Slot].Address, c.Address)
+	}
+	return nil, state, errors.Join(err, disk.Close())
+}
+
+// joinGroup creates the replica, unless the disk has done so.
+func (s *Server) joinGroup(ctx context.Context, disk *replication.Disk) error {
+	if s.replica.Load() != nil {
+		return nil
+	}
+	findState := s.discoverGroup
+	if s.earlierLedger.Load() != nil {
+		findState = s.upgradeLedger
+	}
+	state, err := findState(ctx, disk)
+	if err != nil {
+		return err
+	}
+	return s.createReplica(disk, state)
 }
 
 func (c *Config) setDefaults() {
@@ -197,7 +222,7 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 	s.savedWorkers = config.loadKnownWorkers()
 	s.machine.setKnownWorkers(s.savedWorkers)
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
-		Directory:        filepath.Join(config.DataDirectory, "blobs"),
+		Directory:        filepath.Join(config.DataDirectory, backup.BlobDirectoryName),
 		Address:          config.Address,
 		Credential:       config.Credential,
 		GetCoordinators:  func() []string { return s.getStatus().GetAddresses() },
@@ -215,11 +240,17 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 }
 
 func (s *Server) createReplica(disk *replication.Disk, state replication.State) error {
+	if err := s.config.FoundingToken.Consume(s.config.Credential.GetClusterID()); err != nil {
+		return err
+	}
 	replica, err := replication.NewReplica(replication.Config{
-		State: state, Storage: disk, StateMachine: s.machine, ConfiguredAddresses: s.config.Peers, Nonce: rand.Uint64(),
+		State: state, Storage: disk, StateMachine: s.machine, Nonce: rand.Uint64(),
 		SnapshotThreshold: s.config.SnapshotThreshold, Logger: s.config.Logger,
 	}, s.sendEnvelopes)
-	s.replica.Store(replica)
+	if err == nil {
+		s.replica.Store(replica)
+		s.earlierLedger.Store(nil)
+	}
 	return err
 }
 
@@ -251,7 +282,7 @@ func (s *Server) getStatus() replication.Status {
 func (s *Server) synchronizeLedger(ctx context.Context) error {
 	replica := s.replica.Load()
 	if replica == nil {
-		return errNoMembership
+		return s.getStartObstacle()
 	}
 	if err := replica.Synchronize(ctx); err != nil {
 		return err
@@ -265,7 +296,7 @@ func (s *Server) synchronizeLedger(ctx context.Context) error {
 func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (ledger.Effect, error) {
 	replica := s.replica.Load()
 	if replica == nil {
-		return ledger.Effect{}, errNoMembership
+		return ledger.Effect{}, s.getStartObstacle()
 	}
 	startedAt := time.Now()
 	data, err := command.Encode(startedAt)
@@ -297,4 +328,10 @@ func (s *Server) getLiveBlobs(ctx context.Context) (blobstore.LiveBlobs, error) 
 	return readLedger(s.machine, func(state *ledger.Ledger) blobstore.LiveBlobs {
 		return blobstore.LiveBlobs{Hashes: state.ListLiveBlobs(), Revision: state.Revision}
 	}), nil
+}
+
+// getSnapshot follows the synchronizeLedger of checkAccess.
+func (s *Server) getSnapshot(ctx context.Context) (api.Snapshot, error) {
+	snapshot, err := s.replica.Load().CaptureSnapshot(ctx)
+	return api.Snapshot{Term: snapshot.Position.Term, Index: snapshot.Position.Index, Data: snapshot.Data}, err
 }

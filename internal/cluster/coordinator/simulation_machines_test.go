@@ -28,10 +28,6 @@ type simulatedCoordinator struct {
 	backups []replication.State
 	// isStale means that the machine has lost state and has not caught up.
 	isStale bool
-	// hasAbandonedDisk means that disk belongs to another history.
-	hasAbandonedDisk bool
-	// hasUpdatedCredential means that performDeferredCleanup has given it the present addresses.
-	hasUpdatedCredential bool
 
 	// node and state are nil while the process is down.
 	node              *replication.Node
@@ -76,37 +72,21 @@ func (c *simulatedCoordinator) startProcess() {
 	c.state, c.snapshots, c.isWritingSnapshot = scheduler.NewMachine(), map[replication.Position][]byte{}, false
 	var err error
 	c.node, err = replication.NewNode(replication.Config{
-		State:               c.disk,
-		Storage:             c,
-		StateMachine:        c,
-		ConfiguredAddresses: c.listConfiguredAddresses(),
-		Nonce:               c.simulation.random.Uint64(),
-		SnapshotThreshold:   4096,
-		Logger:              slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
+		State:             c.disk,
+		Storage:           c,
+		StateMachine:      c,
+		Nonce:             c.simulation.random.Uint64(),
+		SnapshotThreshold: 4096,
+		Logger:            slog.New(slog.NewTextHandler(c, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 	c.simulation.requireCondition(err == nil, "start of %s: %v", c.address, err)
 }
 
-// listConfiguredAddresses returns those of the credential: the present ones, or with defersCleanup the founders.
-func (c *simulatedCoordinator) listConfiguredAddresses() (addresses []string) {
-	for slot, machine := range c.simulation.machines {
-		if addresses = append(addresses, machine.address); c.simulation.defersCleanup && !c.hasUpdatedCredential {
-			addresses[slot] = fmt.Sprint("coordinator-", slot)
-		}
-	}
-	return addresses
-}
-
-// performDeferredCleanup stops the machines whose replacement is not committed. It updates the credential only of a machine that
-// knows no other present member.
+// performDeferredCleanup stops the machines whose replacement is not committed.
 func (s *simulation) performDeferredCleanup() {
 	for _, c := range s.listHosts() {
 		if c.node == nil {
 			continue
-		}
-		knownAddresses := slices.Concat(c.node.GetStatus().GetAddresses(), c.listConfiguredAddresses())
-		isKnownPeer := func(other *simulatedCoordinator) bool {
-			return other != c && slices.Contains(knownAddresses, other.address)
 		}
 		hasCommittedReplacement := func(other *simulatedCoordinator) bool {
 			return other.slot != c.slot && other.disk.Members[c.slot].Generation > c.backups[0].Members[c.slot].Generation
@@ -114,17 +94,13 @@ func (s *simulation) performDeferredCleanup() {
 		if s.machines[c.slot] != c && !slices.ContainsFunc(s.machines, hasCommittedReplacement) {
 			s.counts["deferred stop"]++
 			c.crashProcess()
-		} else if s.machines[c.slot] == c && len(s.machines) > 1 && !slices.ContainsFunc(s.machines, isKnownPeer) {
-			s.counts["deferred credential update"]++
-			c.hasUpdatedCredential = true
-			c.crashProcess()
 		}
 	}
 }
 
-// Write receives the errors that the node logs. Only a disk of another history may cause one.
+// Write receives the errors that the node logs. Only the loss of a majority of the disks may cause one.
 func (c *simulatedCoordinator) Write(line []byte) (int, error) {
-	c.simulation.requireCondition(c.simulation.counts["abandoned disk"] > 0 || c.simulation.staleLimit > len(c.disk.Members)/2, "%s", line)
+	c.simulation.requireCondition(c.simulation.staleLimit > len(c.disk.Members)/2, "%s", line)
 	return len(line), nil
 }
 
@@ -207,9 +183,6 @@ func (c *simulatedCoordinator) flushNode() {
 	}
 	for _, envelope := range envelopes {
 		destination := s.hosts[envelope.Members[envelope.To].Address]
-		if destination == nil {
-			continue // A member of an abandoned history.
-		}
 		s.sendMessage(c.address, destination.address, func() {
 			destination.runInput(func() error {
 				if answer := destination.node.AnswerNonMember(envelope); answer != nil {
@@ -278,7 +251,7 @@ func (c *simulatedCoordinator) Save(update replication.Update) error {
 		}
 	}
 	disk := &c.disk
-	disk.Terms, disk.WasCurrent = update.Terms, update.WasCurrent
+	disk.WasCurrent = update.WasCurrent
 	disk.Members, disk.HardState, disk.Entries = slices.Clone(update.Members), update.HardState, slices.Clone(disk.Entries)
 	if update.Snapshot.Index > 0 {
 		disk.Entries = disk.Entries[min(len(disk.Entries), int(update.Snapshot.Index-disk.Snapshot.Position.Index)):]
@@ -407,7 +380,7 @@ func (s *simulation) addReplacement(target *simulatedCoordinator) *simulatedCoor
 	members := make([]replication.Member, len(s.machines))
 	for _, c := range s.listHosts() {
 		for slot, member := range c.disk.Members {
-			if slot != c.slot && member.Generation >= members[slot].Generation && !c.hasAbandonedDisk {
+			if slot != c.slot && member.Generation >= members[slot].Generation {
 				members[slot] = replication.Member{Generation: member.Generation, Address: member.Address}
 			}
 		}

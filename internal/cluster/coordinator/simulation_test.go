@@ -41,7 +41,7 @@ type simulation struct {
 	eventCount int
 
 	isFaulty bool
-	// defersCleanup means that the operator neither stops replaced machines nor updates credentials. That may halt the group, but
+	// defersCleanup means that the operator does not stop replaced machines. That may halt the group, but
 	// must break no other promise.
 	defersCleanup bool
 	// staleLimit is the number of coordinators that may have lost state and not yet caught up.
@@ -247,48 +247,6 @@ func simulateLeadershipTransfers(t *testing.T, defersCleanup bool) {
 		if _, failure := runSimulation(t, seed, slotCount, slotCount/2, defersCleanup, (*simulation).transferLeadership); failure != "" {
 			t.Errorf("seed %d: %s", seed, failure)
 		}
-	}
-}
-
-// startAbandonedDisk restarts an original coordinator with one of its disks in abandoned. An operator empties it later.
-func (s *simulation) startAbandonedDisk(abandoned *simulation) {
-	c := s.selectFaultTarget()
-	if !s.drawFault(40) || s.observedRevision == 0 || c.node == nil || c.isStale || !c.canLoseState() || c.disk.Members[c.slot].Generation > 0 {
-		return
-	}
-	backups := abandoned.hosts[c.address].backups
-	disk := backups[s.random.IntN(len(backups))]
-	if disk.HardState.Commit == 0 {
-		return
-	}
-	s.counts["abandoned disk"]++
-	ownBackups := c.backups
-	c.disk, c.isStale, c.hasAbandonedDisk = disk, true, true
-	c.startProcess()
-	s.scheduleEvent(s.drawDuration(10*time.Second), func() {
-		if c.backups, c.hasAbandonedDisk = ownBackups, false; c.isStale {
-			c.crashProcess()
-			c.disk = c.backups[0]
-		}
-	})
-}
-
-func TestSimulationWithDisksOfAnAbandonedHistory(t *testing.T) {
-	runWithBothCleanups(t, simulateAbandonedDisks)
-}
-
-func simulateAbandonedDisks(t *testing.T, defersCleanup bool) {
-	diskCount := 0
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 2); seed++ {
-		slotCount := []int{3, 5}[seed%2]
-		abandoned, _ := runSimulation(t, ^seed, slotCount, slotCount/2, defersCleanup)
-		s, failure := runSimulation(t, seed, slotCount, slotCount/2, defersCleanup, func(s *simulation) { s.startAbandonedDisk(abandoned) })
-		if diskCount += s.counts["abandoned disk"]; failure != "" {
-			t.Errorf("seed %d: %s", seed, failure)
-		}
-	}
-	if diskCount == 0 {
-		t.Error("no seed started an abandoned disk")
 	}
 }
 

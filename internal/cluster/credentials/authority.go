@@ -74,6 +74,9 @@ func ReadAuthority(path string) (*Authority, error) {
 // WriteFile stores the authority durably, readable by its owner only.
 func (a *Authority) WriteFile(path string) error { return writePrivateFile(path, a) }
 
+// GetClusterID returns the ID of the authority's cluster.
+func (a *Authority) GetClusterID() string { return computeClusterID(a.Certificate) }
+
 // Issue creates a credential with a new key.
 func (a *Authority) Issue(role Role, name string) (*Credential, error) {
 	if !role.IsNode() && role != Operator && role != Developer {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
 )
 
@@ -29,9 +31,10 @@ type Credential struct {
 	Certificate string `json:"certificate"`
 	Key         string `json:"key"`
 
-	identity Identity
-	keyPair  tls.Certificate
-	roots    *x509.CertPool
+	clusterID string
+	identity  Identity
+	keyPair   tls.Certificate
+	roots     *x509.CertPool
 }
 
 // ReadFile reads and validates a credential.
@@ -54,6 +57,7 @@ func (c *Credential) parseCertificates() (err error) {
 	if !c.roots.AppendCertsFromPEM([]byte(c.Authority)) {
 		return errors.New(`the field "authority" holds no PEM certificate`)
 	}
+	c.clusterID = computeClusterID(c.Authority)
 	if c.keyPair, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
 		return err
 	}
@@ -66,6 +70,16 @@ func (c *Credential) WriteFile(path string) error { return writePrivateFile(path
 
 // GetIdentity returns the identity that peers see.
 func (c *Credential) GetIdentity() Identity { return c.identity }
+
+// GetClusterID returns the ID of the cluster that accepts the credential.
+func (c *Credential) GetClusterID() string { return c.clusterID }
+
+// computeClusterID returns the fingerprint of a valid PEM certificate of an authority. So each TLS handshake verifies
+// the cluster ID of both sides.
+func computeClusterID(certificatePEM string) string {
+	block, _ := pem.Decode([]byte(certificatePEM))
+	return digest.HashBytes(block.Bytes).String()[:16]
+}
 
 func readVersionedFile(path string, value any, version *int) error {
 	data, err := os.ReadFile(path)

@@ -9,6 +9,9 @@ import (
 	"lakemoor.example/crashcut/internal/base/durable"
 )
 
+// DirectoryName is the name of the credential directory beside the data directories of a cluster.
+const DirectoryName = "credentials"
+
 // The files of a credential directory.
 const (
 	AuthorityFileName   = "authority.json"
@@ -16,6 +19,14 @@ const (
 	WorkerFileName      = "worker.json"
 	ClientFileName      = "client.json"
 )
+
+// InitializeDirectory is WriteDirectory for a cluster that has never run, and adds its FoundingToken.
+func (a *Authority) InitializeDirectory(directory string) error {
+	if err := GetFoundingToken(directory).Write(a.GetClusterID()); err != nil {
+		return err
+	}
+	return a.WriteDirectory(directory)
+}
 
 // WriteDirectory writes those of the files of a credential directory that do not exist yet.
 func (a *Authority) WriteDirectory(directory string) error {

@@ -48,8 +48,8 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 }
 
 // GetServerIdentity returns the identity in the certificate that a client has verified on connection.
-func GetServerIdentity(connection *tls.Conn) (Identity, error) {
-	return parseIdentity(connection.ConnectionState().PeerCertificates[0])
+func GetServerIdentity(connection *tls.ConnectionState) (Identity, error) {
+	return parseIdentity(connection.PeerCertificates[0])
 }
 
 // GetPeerIdentity returns the identity in the verified client certificate of request.

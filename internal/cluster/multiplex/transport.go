@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -19,6 +21,9 @@ import (
 const SilenceTimeout = 8 * time.Second
 
 var errSilence = fmt.Errorf("the connection has received nothing for %s", SilenceTimeout)
+
+// ErrUpgradeRefused means that a server does not offer the protocol to this client.
+var ErrUpgradeRefused = errors.New("the upgrade to " + protocolName + " was refused")
 
 // Transport is an http.RoundTripper with one connection per host. It is safe for concurrent use.
 type Transport struct {
@@ -40,6 +45,8 @@ type clientConnection struct {
 	requests chan frame
 	// responses maps the ID of a waiting call to its chan frame.
 	responses sync.Map
+	// tlsState is set before the first response.
+	tlsState *tls.ConnectionState
 }
 
 // NewTransport returns a transport that connects as ordinary does.
@@ -76,13 +83,15 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if _, err := io.ReadFull(request.Body, sent.body); err != nil {
 		return nil, err
 	}
-	received, err := t.getConnection(request.URL.Host).exchangeFrames(request.Context(), sent)
+	connection := t.getConnection(request.URL.Host)
+	received, err := connection.exchangeFrames(request.Context(), sent)
 	if err != nil {
 		return nil, err
 	}
 	return &http.Response{
 		Request: request, StatusCode: received.status, Status: http.StatusText(received.status), ContentLength: int64(len(received.body)),
 		Header: http.Header{"Content-Type": {received.contentType}}, Body: io.NopCloser(bytes.NewReader(received.body)),
+		TLS: connection.tlsState,
 	}, nil
 }
 
@@ -142,8 +151,9 @@ func (c *clientConnection) receiveResponses(upgrading http.RoundTripper, host st
 	context.AfterFunc(c.ctx, func() { _ = response.Body.Close() })
 	connection, isUpgraded := response.Body.(io.ReadWriter)
 	if !isUpgraded {
-		return fmt.Errorf("%s answered the upgrade to %s with %s", host, protocolName, response.Status)
+		return fmt.Errorf("%w by %s with %s", ErrUpgradeRefused, host, response.Status)
 	}
+	c.tlsState = response.TLS
 	go func() { c.cancel(writeFrames(c.ctx, connection, c.requests)) }()
 	for reader := bufio.NewReaderSize(timedReader{connection, timer}, bufferBytes); ; {
 		received, err := readFrame(reader, math.MaxUint32)

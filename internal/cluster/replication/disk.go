@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +24,7 @@ import (
 )
 
 const (
-	diskFormatVersion = 4
+	diskFormatVersion = 5
 	logFileName       = "log.db"
 	temporarySuffix   = ".new"
 	snapshotPattern   = "snapshot-%020d"
@@ -37,22 +36,19 @@ const (
 var (
 	headerBucket = []byte("header")
 	headerKey    = []byte("header")
-	termsBucket  = []byte("terms")
-	termsKey     = []byte("terms")
 	entryBucket  = []byte("entries")
 	crcTable     = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// diskHeader is all of a State but the entries, the terms and the snapshot's data.
+// diskHeader is all of a State but the entries and the snapshot's data.
 type diskHeader struct {
 	Version    int       `json:"version"`
+	ClusterID  string    `json:"cluster_id"`
 	Slot       int       `json:"slot"`
 	Members    []Member  `json:"members"`
 	HardState  HardState `json:"hard_state"`
 	Snapshot   Position  `json:"snapshot"`
 	WasCurrent bool      `json:"was_current,omitempty"`
-	// Terms is set only in version 2. Later versions have them at termsKey, which is written when they change.
-	Terms []TermRecord `json:"terms,omitempty"`
 }
 
 // Disk is a Storage in a directory: a bbolt database, and one file for the snapshot that it names.
@@ -62,21 +58,21 @@ type Disk struct {
 	saveDurations [2]time.Duration
 
 	directory string
+	clusterID string
 	database  *bbolt.DB
 	snapshot  Position
 	// logInfo identifies the open log, and storedSnapshot is the one that it names. CheckFiles reads them on any goroutine.
 	logInfo        fs.FileInfo
 	storedSnapshot atomic.Pointer[Position]
-	// terms is the value that this process last wrote at termsKey.
-	terms []TermRecord
 	// isDiscardDue means that the next Save replaces the whole content.
 	isDiscardDue bool
 	// reservedFrom is the size of the database when space was last reserved.
 	reservedFrom int64
 }
 
-// OpenDisk creates or opens the storage in directory, and returns its content.
-func OpenDisk(directory string) (*Disk, State, error) {
+// OpenDisk creates or opens the storage in directory, and returns its content. It refuses that of a cluster other
+// than clusterID.
+func OpenDisk(directory, clusterID string) (*Disk, State, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, State{}, err
 	}
@@ -84,8 +80,16 @@ func OpenDisk(directory string) (*Disk, State, error) {
 	if err := createDatabase(path); err != nil {
 		return nil, State{}, fmt.Errorf("create %s: %w", path, err)
 	}
-	d := &Disk{directory: directory}
-	state, err := d.openAndLoad(path)
+	d := &Disk{directory: directory, clusterID: clusterID}
+	// A writable open visits the pages in a goroutine of its own, where nothing can recover from a damaged one.
+	state, err := ReadDisk(directory)
+	if err == nil && state.ClusterID != "" && state.ClusterID != clusterID {
+		return nil, State{}, fmt.Errorf("%s belongs to the cluster %s, and the credential to %s; "+
+			"pass that cluster's credential, or an empty data directory", directory, state.ClusterID, clusterID)
+	}
+	if err == nil {
+		d.database, err = openDatabase(path, false)
+	}
 	switch {
 	case errors.Is(err, bbolterrors.ErrTimeout), errors.Is(err, fs.ErrPermission):
 		return nil, State{}, fmt.Errorf("open %s, which no other coordinator may use: %w", path, err)
@@ -123,25 +127,23 @@ func (d *Disk) CheckFiles() error {
 	return nil
 }
 
-// openAndLoad sets d.database. bbolt panics or faults on a damaged page, and a writable open visits the pages in a goroutine
-// of its own, where nothing can recover. So the state is loaded from a read-only open first.
-func (d *Disk) openAndLoad(path string) (state State, err error) {
+// ReadDisk returns the content of the storage in directory, and modifies nothing.
+func ReadDisk(directory string) (state State, err error) {
+	// bbolt panics or faults on a damaged page.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("%s is corrupt: %.200s", logFileName, fmt.Sprint(value))
 		}
 	}()
-	if d.database, err = openDatabase(path, true); err != nil {
+	d := &Disk{directory: directory}
+	if d.database, err = openDatabase(filepath.Join(directory, logFileName), true); err != nil {
 		return state, err
 	}
-	defer d.database.Close() // After a panic, this releases the lock.
+	defer d.database.Close()
 	state, err = d.loadState()
 	if lastIndex := state.Snapshot.Position.Index + uint64(len(state.Entries)); err == nil && state.HardState.Commit > lastIndex {
 		err = fmt.Errorf("log entry %d is missing", lastIndex+1)
-	}
-	if err = errors.Join(err, d.Close()); err == nil {
-		d.database, err = openDatabase(path, false)
 	}
 	return state, err
 }
@@ -191,20 +193,7 @@ func (d *Disk) loadState() (state State, err error) {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
-		state.WasCurrent = header.WasCurrent
-		for _, record := range header.Terms {
-			record.IsLegacy = true
-			state.Terms = append(state.Terms, record)
-		}
-		if header.Version >= 3 {
-			if transaction.Bucket(termsBucket) == nil {
-				return errors.New("the bucket of the term records is missing")
-			}
-			if err := decodeRecord(transaction.Bucket(termsBucket).Get(termsKey),
-				func(data []byte) error { return json.Unmarshal(data, &state.Terms) }); err != nil {
-				return fmt.Errorf("term records: %w", err)
-			}
-		}
+		state.ClusterID, state.WasCurrent = header.ClusterID, header.WasCurrent
 		return transaction.Bucket(entryBucket).ForEach(func(key, record []byte) error {
 			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
 			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
@@ -234,12 +223,28 @@ func (d *Disk) loadState() (state State, err error) {
 // DiscardAtNextSave lets a node treat the disk as empty. Its content stays until that node saves something.
 func (d *Disk) DiscardAtNextSave() { d.isDiscardDue, d.snapshot = true, Position{} }
 
+// Reset atomically replaces the content with that of a member that has caught up to snapshot, and returns it.
+func (d *Disk) Reset(slot int, members []Member, snapshot Snapshot) (State, error) {
+	if snapshot.Position.Index > 0 {
+		if err := d.WriteSnapshot(snapshot); err != nil {
+			return State{}, err
+		}
+	}
+	state := State{ClusterID: d.clusterID, Slot: slot, Members: members, Snapshot: snapshot, WasCurrent: true}
+	state.HardState = HardState{Term: snapshot.Position.Term, Commit: snapshot.Position.Index}
+	d.DiscardAtNextSave()
+	return state, d.Save(Update{
+		Slot: slot, Members: members, HardState: state.HardState, WasCurrent: true, Snapshot: snapshot.Position,
+	})
+}
+
 // Save implements Storage.
 func (d *Disk) Save(update Update) error {
 	startedAt := time.Now()
 	defer func() { d.saveDurations = [2]time.Duration{d.saveDurations[1], time.Since(startedAt)} }()
 	header := diskHeader{
 		Version:    diskFormatVersion,
+		ClusterID:  d.clusterID,
 		Slot:       update.Slot,
 		Members:    update.Members,
 		HardState:  update.HardState,
@@ -255,19 +260,15 @@ func (d *Disk) Save(update Update) error {
 		size = transaction.Size()
 		headers, headerError := transaction.CreateBucketIfNotExists(headerBucket)
 		entries, entryError := transaction.CreateBucketIfNotExists(entryBucket)
-		terms, termsError := transaction.CreateBucketIfNotExists(termsBucket)
-		if err := errors.Join(headerError, entryError, termsError); err != nil {
+		if err := errors.Join(headerError, entryError); err != nil {
 			return err
 		}
-		if len(d.terms) == 0 || !slices.Equal(d.terms, update.Terms) {
-			termsError = putJSON(terms, termsKey, update.Terms)
-		}
-		return errors.Join(termsError, putJSON(headers, headerKey, header), updateEntries(entries, update))
+		return errors.Join(putJSON(headers, headerKey, header), updateEntries(entries, update))
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", d.database.Path(), err)
 	}
-	d.terms, d.isDiscardDue = update.Terms, false
+	d.isDiscardDue = false
 	if header.Snapshot != *d.storedSnapshot.Load() {
 		d.storedSnapshot.Store(new(header.Snapshot))
 	}
@@ -332,9 +333,9 @@ func deleteEntries(bucket *bbolt.Bucket, first, last uint64) error {
 	return nil
 }
 
-// WriteSnapshot implements Storage. The file needs no atomic rename: nothing reads it before Save names it.
+// WriteSnapshot implements Storage. It renames the file, because the log may name an earlier one of that index.
 func (d *Disk) WriteSnapshot(snapshot Snapshot) error {
-	path := d.getSnapshotPath(snapshot.Position)
+	path := d.getSnapshotPath(snapshot.Position) + temporarySuffix
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -343,6 +344,9 @@ func (d *Disk) WriteSnapshot(snapshot Snapshot) error {
 	_, checksumError := file.Write(binary.BigEndian.AppendUint32(nil, crc32.Checksum(snapshot.Data, crcTable)))
 	if err := errors.Join(dataError, checksumError, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
+	}
+	if err := os.Rename(path, d.getSnapshotPath(snapshot.Position)); err != nil {
+		return err
 	}
 	return durable.SyncDirectory(d.directory)
 }
@@ -371,6 +375,15 @@ func (d *Disk) reserveSpace(size int64) {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, size, reserveSize)
 		_ = file.Close() // Nothing was written.
 	}
+}
+
+// ReleaseReserve frees the blocks past the end of a log that is not going to grow.
+func (d *Disk) ReleaseReserve() error {
+	info, err := os.Stat(d.database.Path())
+	if err != nil {
+		return err
+	}
+	return os.Truncate(d.database.Path(), info.Size())
 }
 
 func (d *Disk) getSnapshotPath(position Position) string {

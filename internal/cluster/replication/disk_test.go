@@ -32,7 +32,7 @@ func TestDiskKeepsEachUpdate(t *testing.T) {
 		{Update{}, Position{2, 550}, newEntries(2, 551, 600)},
 		{Update{Snapshot: Position{3, 560}, DiscardsLog: true, Entries: newEntries(3, 561, 562)}, Position{3, 560}, newEntries(3, 561, 562)},
 	}
-	disk, state, err := OpenDisk(directory)
+	disk, state, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	if len(state.Members) != 0 {
 		t.Fatalf("an empty directory has the members %v", state.Members)
@@ -51,7 +51,7 @@ func TestDiskKeepsEachUpdate(t *testing.T) {
 		}
 		requireNoError(t, disk.Save(step.update))
 		requireNoError(t, disk.Close())
-		disk, state, err = OpenDisk(directory)
+		disk, state, err = OpenDisk(directory, "cluster")
 		requireNoError(t, err)
 		if state.Slot != 1 || !slices.Equal(state.Members, step.update.Members) || state.HardState != step.update.HardState ||
 			state.Snapshot.Position != step.snapshot ||
@@ -69,7 +69,7 @@ func TestDiskKeepsEachUpdate(t *testing.T) {
 func TestDiskSurvivesInterruptedCreation(t *testing.T) {
 	directory := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(directory, logFileName+temporarySuffix), make([]byte, 4096), 0o600))
-	disk, _, err := OpenDisk(directory)
+	disk, _, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	requireNoError(t, disk.Close())
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != logFileName {
@@ -80,7 +80,7 @@ func TestDiskSurvivesInterruptedCreation(t *testing.T) {
 func TestDiskDetectsCorruption(t *testing.T) {
 	for _, pattern := range []string{logFileName, "snapshot-*"} {
 		directory := t.TempDir()
-		disk, _, err := OpenDisk(directory)
+		disk, _, err := OpenDisk(directory, "cluster")
 		requireNoError(t, err)
 		requireNoError(t, disk.WriteSnapshot(Snapshot{Position{1, 5}, []byte("payload")}))
 		requireNoError(t, disk.Save(Update{Members: make([]Member, 1), Snapshot: Position{1, 5}, Entries: newEntries(1, 6, 9)}))
@@ -89,7 +89,7 @@ func TestDiskDetectsCorruption(t *testing.T) {
 		data, err := os.ReadFile(paths[0])
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(data, []byte("payload"), []byte("paylOad")), 0o600))
-		if _, _, err := OpenDisk(directory); err == nil || !strings.Contains(err.Error(), "checksum") ||
+		if _, _, err := OpenDisk(directory, "cluster"); err == nil || !strings.Contains(err.Error(), "checksum") ||
 			!strings.Contains(err.Error(), directory) {
 			t.Errorf("corrupt %s: error is %v, expected a checksum mismatch that names the directory", pattern, err)
 		}
@@ -98,7 +98,7 @@ func TestDiskDetectsCorruption(t *testing.T) {
 
 func TestDamagedPageNamesTheRemedy(t *testing.T) {
 	directory, entries, pageSize := t.TempDir(), newEntries(1, 1, 300), os.Getpagesize()
-	disk, _, err := OpenDisk(directory)
+	disk, _, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	requireNoError(t, disk.Save(Update{Members: make([]Member, 1), Entries: entries}))
 	requireNoError(t, disk.Close())
@@ -107,7 +107,7 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 	for offset := 2 * pageSize; offset < len(intact); offset += pageSize { // bbolt falls back from one meta page to the other.
 		for _, damaged := range [][]byte{intact[:offset], slices.Concat(intact[:offset], make([]byte, pageSize), intact[offset+pageSize:])} {
 			requireNoError(t, os.WriteFile(filepath.Join(directory, logFileName), damaged, 0o600))
-			disk, state, err := OpenDisk(directory)
+			disk, state, err := OpenDisk(directory, "cluster")
 			if err == nil {
 				requireNoError(t, disk.Close())
 			}
@@ -119,7 +119,7 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 }
 
 func TestCheckFilesDetectsEachMissingOrReplacedFile(t *testing.T) {
-	disk, _, err := OpenDisk(t.TempDir())
+	disk, _, err := OpenDisk(t.TempDir(), "cluster")
 	requireNoError(t, err)
 	defer disk.Close()
 	for _, position := range []Position{{1, 1}, {1, 2}} {

@@ -33,6 +33,29 @@ func (m Member) Compare(other Member) int {
 	)
 }
 
+// GetMemberID returns the ID of the machine in slot. The founders have 1 to len(members), and each committed
+// replacement has an ID that the cluster has never used.
+func GetMemberID(members []Member, slot int) uint64 {
+	return members[slot].Generation*uint64(len(members)) + toRaftID(slot)
+}
+
+// NewFounders returns the first members of a group.
+func NewFounders(addresses []string) (members []Member) {
+	for _, address := range addresses {
+		members = append(members, Member{Address: address})
+	}
+	return members
+}
+
+// ListAddresses returns the address of each slot.
+func ListAddresses(members []Member) []string {
+	addresses := make([]string, len(members))
+	for slot, member := range members {
+		addresses[slot] = member.Address
+	}
+	return addresses
+}
+
 // getMachine returns m without the fields that identify a process.
 func (m Member) getMachine() Member { return Member{Generation: m.Generation, Address: m.Address} }
 
@@ -44,10 +67,12 @@ type Position struct {
 	Index uint64 `json:"index"`
 }
 
-// isBefore is the negation of Raft's "at least as up to date".
-func (p Position) isBefore(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
+// Compare orders logs by Raft's "more up to date".
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
+
+func (p Position) isBefore(other Position) bool { return p.Compare(other) < 0 }
 
 // Envelope carries Raft messages from one slot to another, with the sender's durable state. It may be
 // lost, delayed, reordered or duplicated.
@@ -58,12 +83,8 @@ type Envelope struct {
 	Members  []Member `json:"members"`
 	Term     uint64   `json:"term"`
 	Position Position `json:"position"`
-	// CommitIndex and Terms describe the sender's log from TermsIndex on, which the sender has committed. It is 0 if HasSnapshot.
-	CommitIndex uint64       `json:"commit_index,omitempty"`
-	TermsIndex  uint64       `json:"terms_index,omitempty"`
-	Terms       []TermRecord `json:"terms,omitempty"`
-	// IsQuerying means that the sender has not completed its peer state query.
-	IsQuerying bool `json:"is_querying,omitempty"`
+	// IsJoining means that Members[From] may be only a request for that slot.
+	IsJoining bool `json:"is_joining,omitempty"`
 	// IsCurrent means that the sender has caught up since it started.
 	IsCurrent bool `json:"is_current"`
 	// WasCurrent is the sender's State.WasCurrent.

@@ -65,8 +65,6 @@ type Config struct {
 	State        State
 	Storage      Storage
 	StateMachine StateMachine
-	// ConfiguredAddresses has the coordinators that the operator has named, whether or not State has them.
-	ConfiguredAddresses []string
 	// Nonce is drawn at random for each start.
 	Nonce uint64
 	// SnapshotThreshold is the log growth in bytes that causes a snapshot. The size of the previous
@@ -100,21 +98,14 @@ type Node struct {
 	isUnsaved bool
 	// appliedSize is the size in bytes of the entries that were applied since the last snapshot.
 	appliedSize int
-	// capturedIndex is the applied index at the latest attempt to write a snapshot.
-	capturedIndex uint64
-	// snapshotTerms is Envelope.Terms of the latest snapshot that Raft has accepted.
-	snapshotTerms []TermRecord
 }
 
 // peer is what a node knows of the present occupant of another slot.
 type peer struct {
 	// report is the peer's last envelope to this incarnation, without its messages.
-	report           *Envelope
-	reportTick       int
-	owesReply        bool
-	isConflictLogged bool
-	// namedMembers is Envelope.Members of the last envelope that was sent for this slot during a peer state query.
-	namedMembers []Member
+	report         *Envelope
+	reportTick     int
+	isReplyPending bool
 	// waiverEndTick is the tick until which the request of a replacement stands in for report.
 	waiverEndTick int
 	// isNew means that the messages that Raft has queued for the slot are for a former occupant.
@@ -170,26 +161,16 @@ func (n *Node) Receive(envelope Envelope) error {
 		n.config.Logger.Warn("dropped an envelope of another group", "from", envelope.From, "to", envelope.To, "members", envelope.Members)
 		return nil
 	}
-	isComparable := envelope.TermsIndex <= n.log.hardState.Commit
-	if isComparable && n.hasOtherHistory(&envelope) {
-		n.peers[envelope.From].owesReply = envelope.NeedsReply
-		return nil // Its members belong to that history too.
-	}
-	if isComparable || n.raft == nil { // The sender resets TermsIndex only for an incarnation above those that it knows.
-		if err := n.adoptMembers(&envelope, isComparable); err != nil {
-			return err
-		}
+	if err := n.adoptMembers(&envelope); err != nil {
+		return err
 	}
 	sender := &n.peers[envelope.From]
-	if !isComparable || envelope.Members[envelope.From] != n.members[envelope.From] || envelope.Members[n.slot] != n.members[n.slot] {
+	if envelope.Members[envelope.From] != n.members[envelope.From] || envelope.Members[n.slot] != n.members[n.slot] {
 		// The envelope is from or for a former incarnation. The reply corrects the sender.
-		sender.owesReply = true
+		sender.isReplyPending = true
 		return n.handleReplacementRequest(&envelope)
 	}
-	sender.owesReply = sender.owesReply || envelope.NeedsReply
-	if !slices.EqualFunc(envelope.Members, n.members, func(reported, known Member) bool { return reported.Compare(known) <= 0 }) {
-		return nil // The report would count beside that of an occupant which the sender knows to be superseded.
-	}
+	sender.isReplyPending = sender.isReplyPending || envelope.NeedsReply
 	messages := envelope.Messages
 	envelope.Messages = nil
 	sender.report, sender.reportTick, sender.waiverEndTick = &envelope, n.tick, 0
@@ -201,7 +182,7 @@ func (n *Node) Receive(envelope Envelope) error {
 		if err := proto.Unmarshal(data, message); err != nil {
 			n.config.Logger.Warn("dropped a malformed Raft message", "from", envelope.From, "error", err)
 		} else if !n.isUnsafeVoteRequest(message) {
-			n.stepMessage(message, envelope.Terms)
+			_ = n.raft.Step(message) // Step fails only for messages that are to be dropped.
 		}
 	}
 	return nil
@@ -210,19 +191,6 @@ func (n *Node) Receive(envelope Envelope) error {
 func (n *Node) isAddressee(envelope *Envelope) bool {
 	return len(envelope.Members) == len(n.members) && envelope.To == n.slot && envelope.From != n.slot && envelope.From >= 0 &&
 		envelope.From < len(n.members)
-}
-
-func (n *Node) stepMessage(message *raftpb.Message, senderTerms []TermRecord) {
-	for _, entry := range message.GetEntries() {
-		if len(entry.GetData()) == 0 {
-			n.foreignTerm = max(n.foreignTerm, entry.GetTerm())
-		}
-	}
-	commitIndex := n.raft.BasicStatus().GetCommit()
-	_ = n.raft.Step(message) // Step fails only for messages that are to be dropped.
-	if message.GetType() == raftpb.MsgSnap && n.raft.BasicStatus().GetCommit() > commitIndex {
-		n.snapshotTerms = senderTerms
-	}
 }
 
 // TransferLeadership asks the member in slot to campaign once it has the leader's whole log. Proposals fail
@@ -255,7 +223,6 @@ func (n *Node) Flush() ([]Envelope, error) {
 	n.submitRequests()
 	for n.raft != nil && n.raft.HasReady() {
 		ready := n.raft.Ready()
-		ready.Entries = n.addLeaderNonces(ready.Entries)
 		// Committed entries are durable on a quorum, so their proposers need not wait for this write.
 		if err := n.applyReady(ready); err != nil {
 			return nil, err
@@ -277,18 +244,13 @@ func (n *Node) Flush() ([]Envelope, error) {
 
 	var outgoing []Envelope
 	for slot, envelope := range envelopes {
-		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].owesReply || n.isPeerQueryDue) {
+		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].isReplyPending || n.isPeerQueryDue) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
-			envelope.Term, envelope.IsQuerying = n.log.hardState.Term, n.raft == nil
+			envelope.Term, envelope.Position, envelope.IsJoining = n.log.hardState.Term, n.log.getPosition(), n.isJoining()
 			envelope.IsCurrent, envelope.WasCurrent, envelope.NeedsReply = n.isCurrent, n.wasCurrent, n.isPeerQueryDue
-			var termsIndex uint64
-			if destination := n.peers[slot]; destination.report != nil && !destination.isConflictLogged && !envelope.HasSnapshot {
-				termsIndex = min(destination.report.CommitIndex, n.log.hardState.Commit)
-			}
-			n.describeLog(&envelope, termsIndex)
 			outgoing = append(outgoing, envelope)
 		}
-		n.peers[slot].owesReply, n.peers[slot].isNew = false, false
+		n.peers[slot].isReplyPending, n.peers[slot].isNew = false, false
 	}
 	n.isPeerQueryDue = false
 	return outgoing, nil
@@ -349,17 +311,15 @@ func (n *Node) saveReady(ready raft.Ready) error {
 			return err
 		}
 		update.Snapshot, update.DiscardsLog = snapshot.Position, true
-		n.log.terms = truncateTerms(n.snapshotTerms, snapshot.Position.Index)
 	}
 	if !ready.MustSync && !update.DiscardsLog {
 		return nil
 	}
-	n.log.terms = recordTerms(n.log.terms, ready.Entries)
 	return errors.Join(n.saveUpdate(update), n.log.Append(ready.Entries))
 }
 
 func (n *Node) saveUpdate(update Update) error {
-	update.Slot, update.Members, update.HardState, update.Terms = n.slot, n.members, n.log.hardState, n.log.terms
+	update.Slot, update.Members, update.HardState = n.slot, n.members, n.log.hardState
 	update.WasCurrent, n.isUnsaved = n.wasCurrent, false
 	return n.config.Storage.Save(update)
 }
@@ -375,7 +335,6 @@ func (n *Node) packMessages(messages []*raftpb.Message, envelopes []Envelope) er
 			}
 			continue
 		}
-		message.Entries = n.addLeaderNonces(message.GetEntries())
 		data, err := proto.Marshal(message)
 		if err != nil {
 			return err

@@ -62,7 +62,7 @@ func (n *Node) mergeMembers(members []Member) error {
 
 // forgetPeer discards all that the former occupant of slot has reported or promised.
 func (n *Node) forgetPeer(slot int) {
-	n.peers[slot] = peer{isNew: true, owesReply: true, reportTick: n.tick}
+	n.peers[slot] = peer{isNew: true, isReplyPending: true, reportTick: n.tick}
 	if n.raft == nil {
 		return
 	}

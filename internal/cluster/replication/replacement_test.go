@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // testGroup has the nodes by address. Each address is one letter.
@@ -137,10 +139,10 @@ func TestReplacementsEndTheWaitOfRestartedMembers(t *testing.T) {
 func TestReplacementJoinsBesideAFounderWithoutEntries(t *testing.T) {
 	g := newTestGroup(t, "ABC")
 	directory := t.TempDir()
-	disk, _, err := OpenDisk(directory)
+	disk, _, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(disk.Save(Update{Slot: 1, Members: g.nodes["B"].members, WasCurrent: true}), disk.Close()))
-	disk, state, err := OpenDisk(directory)
+	disk, state, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	defer disk.Close()
 	g.nodes["B"] = newTestNode(t, state)
@@ -158,19 +160,14 @@ func TestOneOfTwoReplacementsOfASlotJoins(t *testing.T) {
 	}
 }
 
-func TestBackupJoinsOnlyTheReplacementsThatItsConfigurationNames(t *testing.T) {
+func TestOldDiskJoinsTheReplacementsOfAllItsPeers(t *testing.T) {
 	g := newTestGroup(t, "ABC")
 	backup := State{Members: slices.Clone(g.nodes["A"].members)}
 	g.startReplacement("D", "B")
 	g.requireMembers("ACD", "ADC")
 	g.startReplacement("E", "C")
 	g.requireMembers("ADE", "ADE")
-	restored := newTestNode(t, backup)
-	g.nodes["A"] = restored
-	if g.runTicks("ADE", 10*electionTicks); !slices.Equal(restored.GetStatus().GetAddresses(), []string{"A", "B", "C"}) {
-		t.Fatalf("the restored member has adopted %v", restored.members)
-	}
-	restored.config.ConfiguredAddresses = []string{"A", "D", "E"}
+	g.nodes["A"] = newTestNode(t, backup)
 	g.requireMembers("ADE", "ADE")
 }
 
@@ -192,6 +189,23 @@ func TestBackupRejoinsAtAReusedAddress(t *testing.T) {
 		g.requireMembers(step[2], step[2])
 	}
 	g.nodes["A"] = newTestNode(t, backup)
-	g.nodes["A"].config.ConfiguredAddresses = []string{"A", "D", "E"}
 	g.requireMembers("ADE", "ADE")
+}
+
+// To A, B and C, this is the recovery of a group that has lost two of its three disks.
+func TestReplacedDiskAndEmptyPeersFormNoGroup(t *testing.T) {
+	g := newTestGroup(t, "ABC")
+	founders := slices.Clone(g.nodes["B"].members)
+	g.startReplacement("D", "B")
+	g.requireMembers("ACD", "ADC")
+	g.startReplacement("E", "C")
+	g.requireMembers("ADE", "ADE")
+	g.nodes["A"], g.nodes["C"] = newTestNode(t, State{Members: founders}), newTestNode(t, State{Slot: 2, Members: founders})
+	g.restartNodes("B")
+	g.runTicks("ABC", 10*electionTicks)
+	var violation error
+	if g.nodes["A"].isCurrent {
+		violation = errors.New("A has caught up with the disk of a replaced member")
+	}
+	testutil.ExpectKnownBug(t, "a replaced disk and empty machines at all its peers' addresses fork the cluster", violation)
 }

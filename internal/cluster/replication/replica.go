@@ -66,6 +66,21 @@ func (r *Replica) Synchronize(ctx context.Context) error {
 	return err
 }
 
+// CaptureSnapshot returns the state machine as far as this replica has applied the log. It needs no quorum.
+func (r *Replica) CaptureSnapshot(ctx context.Context) (Snapshot, error) {
+	var position Position
+	var encode func() ([]byte, error)
+	_, err := r.awaitResult(ctx, func(finish func(any, error)) {
+		position, encode = r.node.applied, r.node.config.StateMachine.Capture()
+		finish(nil, nil)
+	})
+	if err != nil {
+		return Snapshot{}, err
+	}
+	data, err := encode()
+	return Snapshot{Position: position, Data: data}, err
+}
+
 // TransferLeadership is Node.TransferLeadership.
 func (r *Replica) TransferLeadership(ctx context.Context, slot int) error {
 	return r.enqueueInput(ctx, func() error { r.node.TransferLeadership(slot); return nil })

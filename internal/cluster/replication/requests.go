@@ -88,19 +88,25 @@ func (n *Node) submitRequests() {
 	}
 }
 
-func (n *Node) applyEntry(entry *raftpb.Entry) error {
+// parseEntry returns a nil payload for the first entry of a leader, which is shorter than a requestID.
+func parseEntry(entry *raftpb.Entry) (id requestID, payload []byte, isReplacement bool) {
 	data := entry.GetData()
-	if len(data) == 0 || len(data) == leaderNonceSize {
-		return nil // A leader's first entry.
+	if len(data) < len(id) {
+		return id, nil, false
 	}
-	if len(data) < len(requestID{}) {
-		return errors.New("the entry is shorter than a request ID")
+	return requestID(data), data[len(id):], binary.BigEndian.Uint64(data[8:]) == replacementSequenceNumber
+}
+
+func (n *Node) applyEntry(entry *raftpb.Entry) error {
+	id, payload, isReplacement := parseEntry(entry)
+	if payload == nil {
+		return nil
 	}
-	id := requestID(data)
-	if binary.BigEndian.Uint64(id[8:]) == replacementSequenceNumber {
-		return n.applyReplacement(data[len(id):])
+	if isReplacement {
+		members, err := applyReplacement(n.members, payload)
+		return errors.Join(err, n.mergeMembers(members))
 	}
-	result, err := n.config.StateMachine.Apply(entry.GetIndex(), data[len(id):])
+	result, err := n.config.StateMachine.Apply(entry.GetIndex(), payload)
 	if err == nil && len(n.proposals) > 0 && n.proposals[0].id == id {
 		finish := n.proposals[0].finish
 		n.proposals = n.proposals[1:]

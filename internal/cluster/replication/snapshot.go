@@ -4,14 +4,10 @@ package replication
 // writes a snapshot of the present state, and may run concurrently with the node. The caller passes
 // its result to FinishSnapshot. Both are called directly after Flush.
 func (n *Node) BeginSnapshot() func() (Snapshot, error) {
-	// A log that ends in a legacy term may be of another history without a contradiction. No member keeps
-	// the entries that would extend it, so a snapshot replaces it.
-	upgradeIndex := findUpgradeIndex(n.log.terms)
-	hasLegacyEntries := max(n.log.snapshot.Position.Index, n.capturedIndex) < upgradeIndex && upgradeIndex <= n.applied.Index
-	if !hasLegacyEntries && n.appliedSize < max(n.config.SnapshotThreshold, len(n.log.snapshot.Data)) {
+	if n.appliedSize < max(n.config.SnapshotThreshold, len(n.log.snapshot.Data)) {
 		return nil
 	}
-	n.appliedSize, n.capturedIndex = 0, n.applied.Index
+	n.appliedSize = 0
 	position, encode, storage := n.applied, n.config.StateMachine.Capture(), n.config.Storage
 	return func() (Snapshot, error) {
 		data, err := encode()
@@ -35,5 +31,5 @@ func (n *Node) FinishSnapshot(snapshot Snapshot) error {
 	n.log.snapshot = snapshot
 	// Memory keeps the last quarter of the replaced entries, for followers that are slightly behind.
 	index := snapshot.Position.Index
-	return n.log.Compact(max(index-(index-previousIndex)/4, min(index, findUpgradeIndex(n.log.terms))))
+	return n.log.Compact(index - (index-previousIndex)/4)
 }

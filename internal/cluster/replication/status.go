@@ -18,12 +18,8 @@ type Status struct {
 	// Leader is the address of the presumed leader, or empty.
 	Leader       string
 	AppliedIndex uint64
-	// IsQuerying is Envelope.IsQuerying.
-	IsQuerying bool
 	// IsJoining means that the node is a replacement that the group may not have committed yet.
 	IsJoining bool
-	// FoundingNonce is the LeaderNonce of the log's first term, which all backups of a group share, or 0 if that is legacy.
-	FoundingNonce uint64
 	// Members is indexed by slot.
 	Members []MemberStatus
 }
@@ -44,13 +40,7 @@ func (s Status) GetMembers() (members []Member) {
 }
 
 // GetAddresses returns the address of each slot.
-func (s Status) GetAddresses() []string {
-	addresses := make([]string, len(s.Members))
-	for slot, member := range s.Members {
-		addresses[slot] = member.Address
-	}
-	return addresses
-}
+func (s Status) GetAddresses() []string { return ListAddresses(s.GetMembers()) }
 
 func (s Status) hasSender(envelope Envelope) bool {
 	slot := envelope.From
@@ -61,11 +51,8 @@ func (s Status) hasSender(envelope Envelope) bool {
 func (n *Node) GetStatus() Status {
 	status := Status{Slot: n.slot, Term: n.log.hardState.Term, AppliedIndex: n.applied.Index, Members: make([]MemberStatus, len(n.members))}
 	status.IsJoining = n.isJoining()
-	if len(n.log.terms) > 0 && !n.log.terms[0].IsLegacy {
-		status.FoundingNonce = n.log.terms[0].LeaderNonce
-	}
 	leaderSlot := -1
-	if status.IsQuerying = n.raft == nil; !status.IsQuerying {
+	if n.raft != nil {
 		leaderSlot = toSlot(n.raft.BasicStatus().Lead)
 	}
 	for slot, member := range n.members {

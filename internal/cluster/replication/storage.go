@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,8 +38,6 @@ type Update struct {
 	HardState HardState
 	// WasCurrent is State.WasCurrent.
 	WasCurrent bool
-	// Terms describes the log after the update. It is never modified.
-	Terms []TermRecord
 	// Snapshot, unless its index is 0, names a written snapshot, which replaces the entries up to it.
 	Snapshot Position
 	// DiscardsLog removes the entries after Snapshot too.
@@ -49,10 +48,11 @@ type Update struct {
 
 // State is the content of a Storage. An empty one has no Members.
 type State struct {
+	// ClusterID is empty for an empty Disk, and up to version 4 of its format.
+	ClusterID string
 	Slot      int
 	Members   []Member
 	HardState HardState
-	Terms     []TermRecord
 	Snapshot  Snapshot
 	// WasCurrent means that this disk has founded the group or has once caught up. Its log may be empty without a loss.
 	WasCurrent bool
@@ -60,22 +60,36 @@ type State struct {
 	Entries []*raftpb.Entry
 }
 
+// ReplayEntries passes each command after s.Snapshot to apply, whether or not it is known to be committed. It returns
+// the end of the log, and the members at that position.
+func (s State) ReplayEntries(apply func(index uint64, command []byte) error) (Position, []Member, error) {
+	position, members := s.Snapshot.Position, s.Members
+	for _, entry := range s.Entries {
+		var err error
+		if _, payload, isReplacement := parseEntry(entry); isReplacement {
+			members, err = applyReplacement(members, payload)
+		} else if payload != nil {
+			err = apply(entry.GetIndex(), payload)
+		}
+		if err != nil {
+			return position, nil, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
+		}
+		position = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	}
+	return position, members, nil
+}
+
 // memoryLog mirrors a Storage for the Raft library.
 type memoryLog struct {
 	*raft.MemoryStorage
 	confState *raftpb.ConfState
 	hardState HardState
-	terms     []TermRecord
 	// snapshot is kept outside MemoryStorage, which would copy the data on each access.
 	snapshot Snapshot
 }
 
 func newMemoryLog(state State) (*memoryLog, error) {
 	log := &memoryLog{MemoryStorage: raft.NewMemoryStorage(), confState: newConfState(len(state.Members)), hardState: state.HardState}
-	if position := state.Snapshot.Position; len(state.Terms) == 0 && position.Index > 0 { // Version 1 of Disk has no Terms.
-		state.Terms = []TermRecord{{Term: position.Term, FirstIndex: position.Index, IsPartial: true, IsLegacy: true}}
-	}
-	log.terms = recordTerms(state.Terms, state.Entries)
 	// A change of the commit index alone is not saved, so it may be behind the snapshot.
 	log.hardState.Commit = max(log.hardState.Commit, state.Snapshot.Position.Index)
 	if state.Snapshot.Position.Index > 0 {

@@ -21,15 +21,15 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/backup"
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/node"
 )
 
 const (
-	credentialDirectoryName = "credentials"
-	logDirectoryName        = "logs"
-	pidDirectoryName        = "pids"
+	logDirectoryName = "logs"
+	pidDirectoryName = "pids"
 
 	// The coordinators' ports are below Linux's ephemeral range, so that no outgoing connection
 	// takes one while its coordinator is down.
@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// The operator's credential may have been revoked, which must not keep the cluster from serving the others.
-	nodeCredential, err := credentials.ReadFile(filepath.Join(config.DataDirectory, credentialDirectoryName, credentials.CoordinatorFileName))
+	nodeCredential, err := credentials.ReadFile(filepath.Join(config.DataDirectory, credentials.DirectoryName, credentials.CoordinatorFileName))
 	if err != nil {
 		return err
 	}
@@ -94,12 +94,15 @@ func Run(ctx context.Context, config Config) error {
 
 // prepareDirectory creates or checks the credentials, and returns the operator's.
 func prepareDirectory(config Config) (*credentials.Credential, error) {
-	directory := filepath.Join(config.DataDirectory, credentialDirectoryName)
+	directory := filepath.Join(config.DataDirectory, credentials.DirectoryName)
 	authority, err := credentials.ReadAuthority(filepath.Join(directory, credentials.AuthorityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		var addresses []string
 		if addresses, err = findFreeAddresses(config.Host, config.CoordinatorCount); err == nil {
 			authority, err = credentials.NewAuthority(addresses)
+		}
+		if err == nil {
+			err = authority.InitializeDirectory(directory)
 		}
 	}
 	if err != nil {
@@ -107,6 +110,11 @@ func prepareDirectory(config Config) (*credentials.Credential, error) {
 	}
 	if count := len(authority.Coordinators); count != config.CoordinatorCount {
 		return nil, fmt.Errorf("%s holds a cluster of %d coordinators, not %d", config.DataDirectory, count, config.CoordinatorCount)
+	}
+	ledgers, err := fs.Glob(os.DirFS(config.DataDirectory), "coordinator-*/"+backup.LedgerDirectoryName)
+	if err == nil && len(ledgers) == 0 && credentials.GetFoundingToken(directory).Verify(authority.GetClusterID()) != nil {
+		return nil, fmt.Errorf("all ledgers of the cluster in %s are gone; run 'crashcut cluster restore', "+
+			"or remove that directory to found a new cluster", config.DataDirectory)
 	}
 	// Scripts wait for client.json, so that of an earlier run must not remain.
 	if err := errors.Join(os.RemoveAll(filepath.Join(config.DataDirectory, credentials.ClientFileName)),
@@ -139,7 +147,7 @@ func listProcesses(config Config, addresses []string) (coordinators, workers []p
 		return process{
 			name: name, executable: config.Executable,
 			arguments: []string{command, "--data-directory", filepath.Join(config.DataDirectory, name),
-				"--credentials", filepath.Join(config.DataDirectory, credentialDirectoryName, credentialFileName)},
+				"--credentials", filepath.Join(config.DataDirectory, credentials.DirectoryName, credentialFileName)},
 			logPath: filepath.Join(config.DataDirectory, logDirectoryName, name+".log"),
 			pidPath: filepath.Join(config.DataDirectory, pidDirectoryName, name+".pid"),
 		}

@@ -88,7 +88,7 @@ func Start(config Config) (*Cluster, error) {
 		return c, err
 	}
 	c.Authority.StorageNodes = storageAddresses
-	if err := c.Authority.WriteDirectory(config.Directory); err != nil {
+	if err := c.Authority.InitializeDirectory(config.Directory); err != nil {
 		return c, err
 	}
 	if c.Operator, err = credentials.ReadFile(filepath.Join(config.Directory, credentials.ClientFileName)); err != nil {

@@ -30,7 +30,8 @@ def require_success(machine, *arguments):
     return result.stdout.strip()
 def start_nodes(names, *flags):
     for name in names:
-        processes[name] = subprocess.Popen([*get_prefix(name), "coordinator", "--credentials", "credentials/coordinator.json", "--address",
+        credential = "abandoned/coordinator.json" if name in "DE" and os.path.exists("abandoned") else "credentials/coordinator.json"
+        processes[name] = subprocess.Popen([*get_prefix(name), "coordinator", "--credentials", credential, "--address",
                                             get_address(name), "--data-directory", os.path.abspath(name), *flags], stderr=open(name + ".log", "a"))
 def stop_nodes(names):
     for name in names: processes[name].terminate()
@@ -62,11 +63,17 @@ for path in glob.glob("credentials/*.json"):
     with open(path, "w") as file: json.dump(content, file)
 # D and E are unreachable during the restore. They reach each other, and so have a leader, except in the control.
 set_partitions("ABC", *(["D", "E"] if is_control else ["DE"])); stop_nodes("A")
-for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
+require_success("A", "cluster", "restore", *glob.glob("?.backup"), "--coordinators", ",".join(map(get_address, "ABC")),
+                "--output-directory", "restored")
+for name in "ABC": shutil.rmtree(name)
+os.rename("restored/coordinator-1", "A"); os.rename("credentials", "abandoned"); os.rename("restored/credentials", "credentials")
+for path in glob.glob("*.json", root_dir="credentials"):  # The new credentials list the same addresses as the old ones.
+    content = json.load(open("credentials/" + path)) | {"coordinators": json.load(open("abandoned/" + path))["coordinators"]}
+    with open("credentials/" + path, "w") as file: json.dump(content, file)
 start_nodes("ABC"); wait_for_nodes("A")
 job_id = submit_job("A", "acknowledged")
 if is_control: set_partitions("ABCD", "E"); time.sleep(5)
-else: require_success("D", "status")  # D and E have elected a leader.
+else: require_success("D", "status", "--config", "abandoned/client.json")  # D and E have elected a leader.
 set_partitions("ABCDE"); time.sleep(6)
 print("exit statuses of D and E after they have reached the restored cluster:", processes["D"].poll(), processes["E"].poll())
 # A loses its disk. B and C keep running, and the network is intact.

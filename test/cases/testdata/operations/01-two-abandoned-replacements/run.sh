@@ -15,10 +15,10 @@ def require_success(*arguments):
     result = run_command(*arguments)
     assert result.returncode == 0, (arguments, result.stderr)
     return result.stdout.strip()
-def start_nodes(names, *flags, role="coordinator"):
+def start_nodes(names, *flags):
     for name in names:
-        credential = "credentials/worker.json" if role == "worker" else "credentials/coordinator.json"
-        processes[name] = subprocess.Popen(["crashcut", role, "--credentials", credential, "--address", get_address(name),
+        credential = "abandoned/coordinator.json" if name in "DE" and os.path.exists("abandoned") else "credentials/coordinator.json"
+        processes[name] = subprocess.Popen(["crashcut", "coordinator", "--credentials", credential, "--address", get_address(name),
                                             "--data-directory", os.path.abspath(name), *flags], stderr=open(name + ".log", "a"))
 def stop_nodes(names):
     for name in names: processes[name].terminate()
@@ -38,10 +38,16 @@ stop_nodes("ADE")
 if os.environ.get("LISTS_REPLACEMENTS"):
     content = json.load(open("credentials/coordinator.json")) | {"coordinators": list(map(get_address, "ADE"))}
     with open("credentials/coordinator.json", "w") as file: json.dump(content, file)
-for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
+require_success("cluster", "restore", *glob.glob("?.backup"), "--coordinators", ",".join(map(get_address, "ABC")),
+                "--output-directory", "restored")
+for name in "ABC": shutil.rmtree(name)
+os.rename("restored/coordinator-1", "A"); os.rename("credentials", "abandoned"); os.rename("restored/credentials", "credentials")
+for path in glob.glob("*.json", root_dir="credentials"):  # The new credentials list the same addresses as the old ones.
+    content = json.load(open("credentials/" + path)) | {"coordinators": json.load(open("abandoned/" + path))["coordinators"]}
+    with open("credentials/" + path, "w") as file: json.dump(content, file)
 start_nodes("ABC"); wait_for_nodes()
 job_id = submit_job("acknowledged"); wait_for_nodes()
-# The manual says that D and E count as dead.
+# A replacement keeps the directory and the credential of the abandoned cluster.
 is_late = bool(os.environ.get("STARTS_REPLACEMENTS_LATE"))
 if not is_control and not is_late: start_nodes("DE")
 time.sleep(2); wait_for_nodes()

@@ -15,10 +15,10 @@ def require_success(*arguments):
     result = run_command(*arguments)
     assert result.returncode == 0, (arguments, result.stderr)
     return result.stdout.strip()
-def start_nodes(names, *flags, role="coordinator"):
+def start_nodes(names, *flags):
     for name in names:
-        credential = "credentials/worker.json" if role == "worker" else "credentials/coordinator.json"
-        processes[name] = subprocess.Popen(["crashcut", role, "--credentials", credential, "--address", get_address(name),
+        credential = "abandoned/coordinator.json" if name in "DE" and os.path.exists("abandoned") else "credentials/coordinator.json"
+        processes[name] = subprocess.Popen(["crashcut", "coordinator", "--credentials", credential, "--address", get_address(name),
                                             "--data-directory", os.path.abspath(name), *flags], stderr=open(name + ".log", "a"))
 def stop_nodes(names):
     for name in names: processes[name].terminate()
@@ -33,10 +33,13 @@ start_nodes("ABC"); submit_job("first"); wait_for_nodes(); stop_nodes("ABC")
 for name in "ABC": shutil.copytree(name, name + ".backup")
 start_nodes("AB"); start_nodes("D", "--replace", get_address("C")); wait_for_nodes(); stop_nodes("ABD")
 for _ in range(2): start_nodes("ABD"); wait_for_nodes(); stop_nodes("ABD")
-for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
+require_success("cluster", "restore", *glob.glob("?.backup"), "--coordinators", ",".join(map(get_address, "ABC")),
+                "--output-directory", "restored")
+for name in "ABC": shutil.rmtree(name)
+os.rename("restored/coordinator-1", "A"); os.rename("credentials", "abandoned"); os.rename("restored/credentials", "credentials")
 start_nodes("ABC"); wait_for_nodes()
 job_id = submit_job("acknowledged"); wait_for_nodes()
-# The manual says that D counts as dead.
+# A replacement keeps the directory and the credential of the abandoned cluster.
 if not is_control: start_nodes("D")
 time.sleep(2); wait_for_nodes()
 # A loses its disk, and starts 3 s before B and C.

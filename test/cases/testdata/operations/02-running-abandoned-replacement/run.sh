@@ -30,7 +30,8 @@ def require_success(machine, *arguments):
     return result.stdout.strip()
 def start_nodes(names, *flags):
     for name in names:
-        processes[name] = subprocess.Popen([*get_prefix(name), "coordinator", "--credentials", "credentials/coordinator.json", "--address",
+        credential = "abandoned/coordinator.json" if name in "DE" and os.path.exists("abandoned") else "credentials/coordinator.json"
+        processes[name] = subprocess.Popen([*get_prefix(name), "coordinator", "--credentials", credential, "--address",
                                             get_address(name), "--data-directory", os.path.abspath(name), *flags], stderr=open(name + ".log", "a"))
 def stop_nodes(names):
     for name in names: processes[name].terminate()
@@ -61,7 +62,13 @@ for path in glob.glob("credentials/*.json"):
     with open(path, "w") as file: json.dump(content, file)
 # D is unreachable during the restore, so the operator can neither stop it nor remove its directory.
 set_partitions("ABC", "D"); stop_nodes("AB")
-for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
+require_success("A", "cluster", "restore", *glob.glob("?.backup"), "--coordinators", ",".join(map(get_address, "ABC")),
+                "--output-directory", "restored")
+for name in "ABC": shutil.rmtree(name)
+os.rename("restored/coordinator-1", "A"); os.rename("credentials", "abandoned"); os.rename("restored/credentials", "credentials")
+for path in glob.glob("*.json", root_dir="credentials"):  # The new credentials list the same addresses as the old ones.
+    content = json.load(open("credentials/" + path)) | {"coordinators": json.load(open("abandoned/" + path))["coordinators"]}
+    with open("credentials/" + path, "w") as file: json.dump(content, file)
 start_nodes("ABC"); wait_for_nodes("A")
 job_id = submit_job("A", "acknowledged")
 set_partitions("ABCD")

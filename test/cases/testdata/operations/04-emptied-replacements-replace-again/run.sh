@@ -57,7 +57,10 @@ def start_replacements(): start_nodes("D", "--replace", get_address("C")); start
 start_nodes("AB"); start_nodes("D", "--replace", get_address("C")); wait_for_nodes("A")
 stop_nodes("B"); start_nodes("E", "--replace", get_address("B")); wait_for_nodes("A"); stop_nodes("ADE")
 # The documented restore, with the removal of the replacements' directories.
-for name in "ABC": shutil.rmtree(name); os.rename(name + ".backup", name)
+require_success("A", "cluster", "restore", *glob.glob("?.backup"), "--coordinators", ",".join(map(get_address, "ABC")),
+                "--output-directory", "restored")
+for name in "ABC": shutil.rmtree(name)
+os.rename("restored/coordinator-1", "A"); os.rename("credentials", "abandoned"); os.rename("restored/credentials", "credentials")
 for name in "DE": shutil.rmtree(name)
 start_nodes("ABC"); wait_for_nodes("A")
 # A power loss stops A before B and C. Then all machines boot with their units, A first.

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"lakemoor.example/crashcut/internal/cluster/backup"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
+)
+
+func newClusterBackupCommand() *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "backup --output-directory DIR",
+		Short: "Copy the jobs, blobs and revocations of a running cluster",
+		Long: `Create DIR with all that the cluster had acknowledged when the command began. The cluster keeps working.
+DIR appears once it is complete and synced. It needs an operator's credential, and holds none.`,
+		Example: "  crashcut cluster backup --output-directory /backups/crashcut-$(date +%F)",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := requireAbsent(filepath.Clean(outputDirectory)); err != nil {
+				return err
+			}
+			cluster, err := openCluster(command)
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			summary, err := backup.Save(command.Context(), cluster.Client, cluster.Credential, outputDirectory)
+			if err != nil {
+				return wrapServiceError(err)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Saved the cluster %s to %s (jobs: %d, blobs: %d).\n",
+				summary.ClusterID, outputDirectory, summary.JobCount, summary.BlobCount)
+			return reportLostBlobs(summary, "no node has")
+		},
+	}
+	addConfigFlag(command)
+	command.Flags().StringVar(&outputDirectory, "output-directory", "", "new `DIR` for the backup")
+	requireFlags(command, "output-directory")
+	return command
+}
+
+func newClusterRestoreCommand() *cobra.Command {
+	var config backup.RestoreConfig
+	var addresses addressOptions
+	command := &cobra.Command{
+		Use:   "restore SOURCE... --coordinators HOST:PORT,... --output-directory DIR",
+		Short: "Make a new cluster from a backup",
+		Long: `Make a cluster with a new ID, at any addresses. SOURCE is a result of 'crashcut cluster backup', or the
+data directory of each stopped coordinator, of this or an earlier release. No SOURCE is modified.
+
+  DIR/credentials    as from 'crashcut cluster init'. No earlier credential is valid; issue new ones
+  DIR/coordinator-1  the data directory of the first of --coordinators. All other nodes start empty
+
+'crashcut cluster up --data-directory DIR' runs the cluster on this machine.`,
+		Example: "  crashcut cluster restore /backups/monday --coordinators a:7400,b:7400,c:7400 --output-directory restored",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, sourceDirectories []string) (err error) {
+			config.SourceDirectories = sourceDirectories
+			if err := requireAbsent(filepath.Clean(config.OutputDirectory)); err != nil {
+				return err
+			}
+			if config.Authority, err = addresses.newAuthority(); err != nil {
+				return err
+			}
+			summary, err := backup.Restore(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Made the cluster %s (jobs: %d, blobs: %d).\n"+
+				"Start %s with the data directory %s, and all other nodes with empty ones.\n"+
+				"Give each node and developer a credential of %s.\n",
+				summary.ClusterID, summary.JobCount, summary.BlobCount, addresses.coordinators[0],
+				filepath.Join(config.OutputDirectory, backup.FirstCoordinatorDirectoryName),
+				filepath.Join(config.OutputDirectory, credentials.DirectoryName))
+			return reportLostBlobs(summary, "no SOURCE has")
+		},
+	}
+	addresses.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&config.OutputDirectory, "output-directory", "", "new `DIR` for the credentials and the data")
+	flags.StringVar(&config.LedgerSource, "ledger-from", "", "restore the jobs of this `SOURCE` (default: the latest)")
+	requireFlags(command, "output-directory")
+	return command
+}
+
+func reportLostBlobs(summary backup.Summary, subject string) error {
+	if summary.LostBlobCount == 0 {
+		return nil
+	}
+	return withExitStatus(exitIncomplete, fmt.Errorf("%s an intact copy of %d more blobs; "+
+		"their jobs keep their reports, but must be submitted again to run or to give witnesses", subject, summary.LostBlobCount))
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/backup"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/multiplex"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+)
+
+// peerProtocolVersion is the version of envelopes, of log entries and of the other messages between coordinators.
+const peerProtocolVersion = 1
+
+const upgradeRemedy = "stop all coordinators, and start them with one release"
+
+// The methods that coordinators call on each other.
+var (
+	// An envelope may hold a whole snapshot.
+	deliverEnvelopes = peerMethod[[]replication.Envelope, *replication.Envelope]{Name: "deliver", RequestLimit: 2 << 30}
+	// Every release answers describeGroup, so its response tells the version of any peer.
+	describeGroup = peerMethod[api.Empty, groupDescription]{Name: "describe-group"}
+	getLedgerCopy = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
+	// deliverUnversionedEnvelopes is what the releases without a peerHeader call.
+	deliverUnversionedEnvelopes = api.Method[[]api.Empty, api.Empty]{Name: "deliver-envelopes"}
+)
+
+// peerHeader identifies the sender of each request and response. Coordinators cooperate only if theirs are equal.
+type peerHeader struct {
+	ProtocolVersion int    `json:"protocol_version"`
+	LedgerVersion   int    `json:"ledger_version"`
+	ClusterID       string `json:"cluster_id"`
+}
+
+type peerMessage[Body any] struct {
+	Header peerHeader `json:"header"`
+	Body   Body       `json:"body"`
+}
+
+type peerMethod[Request, Response any] api.Method[peerMessage[Request], peerMessage[Response]]
+
+func (s *Server) getPeerHeader() peerHeader {
+	return peerHeader{peerProtocolVersion, ledger.FormatVersion, s.config.Credential.GetClusterID()}
+}
+
+func (s *Server) checkPeerHeader(header peerHeader) error {
+	own := s.getPeerHeader()
+	if header.ProtocolVersion != own.ProtocolVersion || header.LedgerVersion != own.LedgerVersion {
+		return api.NewError(api.Invalid, "the peer runs another release, with the protocol version %d.%d, and %s has %d.%d; %s",
+			header.ProtocolVersion, header.LedgerVersion, s.config.Address, own.ProtocolVersion, own.LedgerVersion, upgradeRemedy)
+	}
+	if header.ClusterID != own.ClusterID {
+		return api.NewError(api.Invalid, "the peer belongs to the cluster %.32s, and %s to %s",
+			header.ClusterID, s.config.Address, own.ClusterID)
+	}
+	return nil
+}
+
+func (m peerMethod[Request, Response]) getMethod() api.Method[peerMessage[Request], peerMessage[Response]] {
+	return api.Method[peerMessage[Request], peerMessage[Response]](m)
+}
+
+func (m peerMethod[Request, Response]) callPeer(
+	ctx context.Context, s *Server, address string, request Request,
+) (body Response, _ error) {
+	response, err := m.getMethod().Call(ctx, s.httpClient, address, peerMessage[Request]{s.getPeerHeader(), request})
+	if err == nil || errors.Is(err, multiplex.ErrUpgradeRefused) { // The first releases refuse it to a coordinator.
+		err = s.checkPeerHeader(response.Header)
+	}
+	if err != nil {
+		return body, fmt.Errorf("coordinator %s: %w", address, err)
+	}
+	return response.Body, nil
+}
+
+func addPeerMethod[Request, Response any](
+	s *Server, mux *http.ServeMux, method peerMethod[Request, Response], serve func(context.Context, Request) (Response, error),
+) {
+	addMethod(s, mux, method.getMethod(), coordinatorAccess,
+		func(ctx context.Context, request peerMessage[Request]) (response peerMessage[Response], err error) {
+			response.Header = s.getPeerHeader()
+			if err = s.checkPeerHeader(request.Header); err == nil {
+				response.Body, err = serve(ctx, request.Body)
+			}
+			return response, err
+		})
+}
+
+func (s *Server) refuseUnversionedEnvelopes(context.Context, []api.Empty) (api.Empty, error) {
+	return api.Empty{}, s.checkPeerHeader(peerHeader{})
+}
+
+func (s *Server) sendEnvelopes(
+	ctx context.Context, address string, envelopes []replication.Envelope,
+) (*replication.Envelope, error) {
+	return deliverEnvelopes.callPeer(ctx, s, address, envelopes)
+}
+
+func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) (*replication.Envelope, error) {
+	replica := s.replica.Load()
+	if replica == nil {
+		if len(envelopes) > 0 {
+			s.announcedMembers.Store(&envelopes[0].Members)
+		}
+		return nil, s.getStartObstacle()
+	}
+	return replica.Deliver(ctx, envelopes)
+}

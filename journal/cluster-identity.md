@@ -1,0 +1,54 @@
+# A cluster's identity is stated, not inferred
+
+## Problem
+
+A restore was a copy of directories, after which the cluster reused the terms and indexes of the history it had abandoned. Coordinators
+told the two apart with a nonce per term, term records in each envelope, exclusion files, a marker of replacements, and rules for whom
+to believe about members. Eight known issues remained, two of which lost jobs. No message had a version, so one upgraded leader
+committed an entry that stopped both of its earlier peers.
+
+## The cluster ID
+
+| option | result |
+| --- | --- |
+| a random ID in a header, under the same authority | Developers keep their credentials after a restore. But a credential that was revoked after the backup is valid again, and the blob, table and worker protocols each need a check. Not built |
+| the fingerprint of the authority, and a new authority per restore | **Chosen.** Each TLS handshake checks it, the credentials of all releases already have one, and a restore needs no surviving secret. It costs a `cluster issue` per developer after a restore |
+
+A rotation of the authority will need the ID as a field of the credential.
+
+A member is its slot and the number of that slot's committed replacements, which disks and envelopes already had. Certificates do not name it, because all
+coordinators share one credential, and a replacement must not need the authority.
+
+## Founding
+
+| option | result |
+| --- | --- |
+| a flag, like etcd's `--initial-cluster-state new` | It stays in the unit file, so three new disks found a second cluster, as before |
+| an operator's command, like `cockroach init` | Safe, but every script that runs `cluster init` and starts coordinators would hang |
+| a token file that its use removes | **Chosen.** Scripts on one machine work unchanged. A copy that is installed again defeats it |
+
+## Directories without an ID
+
+They may be of two histories, and Raft would splice two logs that agree in a term and an index.
+
+- Stamping each with the ID keeps that splice.
+- Emptying all but the latest leaves one copy of the ledger while the others catch up.
+- **Chosen:** all members replay their logs, choose the latest by one function, and install the same snapshot. `cluster restore` uses that
+  function too. It checks the promise itself: the latest must name each job that another retains. The price is that an upgrade needs all
+  coordinators, and that a very old disk, or a deposed leader's unacknowledged job, stops it until the operator removes that ledger.
+
+## Revoked coordinators
+
+A server never reports its own revocation. A client therefore asks its listed coordinators beside its first call, and accepts no
+answer before a majority has answered or all have been tried. One that reaches only the revoked server has no other source. Requiring
+the majority would lock out each credential that lists two replaced machines. Short-lived certificates would bound the remaining case.
+
+## What is no longer detected
+
+Old directories that are copied back onto a majority keep their ID. A disk from after that backup can then win an election. This is the
+loss of a majority of the disks, which the promises exclude. The simulation of such disks was removed with the term records, and the
+scenarios in `test/cases/testdata/operations` now restore with the command.
+
+A replaced machine that starts with its disk, beside empty ones at all its peers' addresses and while no present member runs, forks the
+cluster in the same way (`TestReplacedDiskAndEmptyPeersFormNoGroup`). Refusing a majority of empty disks would prevent that, but also the
+documented recovery from one surviving disk.
