@@ -14,6 +14,7 @@ import (
 )
 
 // peerProtocolVersion is the version of envelopes, of log entries and of the other messages between coordinators.
+// Unlike api.Version, it can rise without refusing any client.
 const peerProtocolVersion = 1
 
 const upgradeRemedy = "stop all coordinators, and start them with one release"
@@ -21,12 +22,9 @@ const upgradeRemedy = "stop all coordinators, and start them with one release"
 // The methods that coordinators call on each other.
 var (
 	// An envelope may hold a whole snapshot.
-	deliverEnvelopes = peerMethod[[]replication.Envelope, *replication.Envelope]{Name: "deliver", RequestLimit: 2 << 30}
-	// Every release answers describeGroup, so its response tells the version of any peer.
-	describeGroup = peerMethod[api.Empty, groupDescription]{Name: "describe-group"}
-	getLedgerCopy = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
-	// deliverUnversionedEnvelopes is what the releases without a peerHeader call.
-	deliverUnversionedEnvelopes = api.Method[[]api.Empty, api.Empty]{Name: "deliver-envelopes"}
+	deliverEnvelopes = peerMethod[[]replication.Envelope, *replication.Envelope]{Name: "deliver-envelopes", RequestLimit: 2 << 30}
+	describeGroup    = peerMethod[api.Empty, groupDescription]{Name: "describe-group"}
+	getLedgerCopy    = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
 )
 
 // peerHeader identifies the sender of each request and response. Coordinators cooperate only if theirs are equal.
@@ -68,8 +66,10 @@ func (m peerMethod[Request, Response]) callPeer(
 	ctx context.Context, s *Server, address string, request Request,
 ) (body Response, _ error) {
 	response, err := m.getMethod().Call(ctx, s.httpClient, address, peerMessage[Request]{s.getPeerHeader(), request})
-	if err == nil || errors.Is(err, multiplex.ErrUpgradeRefused) { // The first releases refuse it to a coordinator.
+	if err == nil {
 		err = s.checkPeerHeader(response.Header)
+	} else if errors.Is(err, multiplex.ErrUpgradeRefused) { // The first releases offer it only to workers.
+		err = api.NewError(api.Invalid, "the peer runs an earlier release (%v); %s", err, upgradeRemedy)
 	}
 	if err != nil {
 		return body, fmt.Errorf("coordinator %s: %w", address, err)
@@ -88,10 +88,6 @@ func addPeerMethod[Request, Response any](
 			}
 			return response, err
 		})
-}
-
-func (s *Server) refuseUnversionedEnvelopes(context.Context, []api.Empty) (api.Empty, error) {
-	return api.Empty{}, s.checkPeerHeader(peerHeader{})
 }
 
 func (s *Server) sendEnvelopes(

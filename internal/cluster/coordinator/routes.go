@@ -66,7 +66,6 @@ func (s *Server) newHandler() http.Handler {
 	addPeerMethod(s, mux, deliverEnvelopes, s.receiveEnvelopes)
 	addPeerMethod(s, mux, describeGroup, s.describeGroup)
 	addPeerMethod(s, mux, getLedgerCopy, s.getLedgerCopy)
-	addMethod(s, mux, deliverUnversionedEnvelopes, coordinatorAccess, s.refuseUnversionedEnvelopes)
 	addMethod(s, mux, getHealth, coordinatorAccess, s.getHealth)
 
 	mux.Handle(blobstore.PathPrefix, s.authorizeRequests(clusterAccess, s.blobs))

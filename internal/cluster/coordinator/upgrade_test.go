@@ -130,15 +130,13 @@ func TestPeerOfAnotherVersionIsRefused(t *testing.T) {
 	for slot := range members {
 		envelopes = append(envelopes, replication.Envelope{From: (slot + 1) % 3, To: slot, Members: members})
 	}
-	requireRefusal := func(name string, request any) {
-		_, err := api.Method[any, any]{Name: name}.Call(c.ctx, httpClient, c.nodes[0].config.Address, request)
-		requireErrorText(t, err, "start them with one release")
-	}
-	requireRefusal("deliver-envelopes", envelopes)
+	deliverEnvelopes := api.Method[map[string]any, any]{Name: "deliver-envelopes"}
 	for _, versions := range [][2]int{{2, ledger.FormatVersion}, {1, ledger.FormatVersion + 1}} {
-		requireRefusal("deliver", map[string]any{"body": envelopes, "header": map[string]any{
+		request := map[string]any{"body": envelopes, "header": map[string]any{
 			"protocol_version": versions[0], "ledger_version": versions[1], "cluster_id": c.authority.GetClusterID(),
-		}})
+		}}
+		_, err := deliverEnvelopes.Call(c.ctx, httpClient, c.nodes[0].config.Address, request)
+		requireErrorText(t, err, "start them with one release")
 	}
 	c.waitForLeader()
 }

@@ -13,6 +13,9 @@ import (
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks decode as zero.
 const formatVersion, oldestFormatVersion = 9, 1
 
+// FormatVersion is the version that this release writes.
+const FormatVersion = formatVersion
+
 // A stored command must keep its effect, because later ones depend on which jobs exist. Each constant is the last
 // version whose commands have some behavior; the files version8*.go replay those.
 const (
