@@ -93,7 +93,7 @@ func NewForWorker(addresses []string, tlsConfig *tls.Config) *Client {
 
 // WrapTransport replaces the HTTP transport with the result of wrap. It must precede the first call.
 func (c *Client) WrapTransport(wrap func(http.RoundTripper) http.RoundTripper) {
-	c.httpClient.Transport = wrap(c.httpClient.Transport)
+	c.revocations.unfiltered.Transport = wrap(c.revocations.unfiltered.Transport)
 }
 
 // GetLeader returns the address of the presumed leader.
