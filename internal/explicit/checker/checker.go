@@ -84,6 +84,10 @@ type Runner struct {
 	accesses     []image.Access
 	// optionalModules were missing in a run that has passed.
 	optionalModules []string
+	// isPython, newestTrials and finalFiles back mayHideDamage.
+	isPython     bool
+	newestTrials map[newestTrial]bool
+	finalFiles   *image.Image
 	// localFiles has the LocalFiles of all runs.
 	localFiles []string
 }
@@ -163,6 +167,7 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	r.firstRequest.MayWidenReads, r.HasWidenedReads = !r.NeedsExactReads, false
 	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
+	variation.mayHideDamage = func(path string) bool { return r.mayHideDamage(img, output, path) }
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
 	if err != nil || variation.first.Status == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -17,7 +18,8 @@ import (
 const maxNamedFileCount = 4
 
 // maxAlwaysNewestCount is the number of files up to which each is the newest in one run. The cost is quadratic, so with more
-// files that happens only if the checker is known to use times, or reversing them changes which files it opens.
+// files that happens only if the checker is known to use times, or reversing them changes which files it opens. Otherwise only the
+// files that can be damaged are tried.
 const maxAlwaysNewestCount = 16
 
 // maxEveryBlockCountPages is the number of pages up to which a file has each possible block count in one run.
@@ -26,6 +28,8 @@ const maxEveryBlockCountPages = 16
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
+	// mayHideDamage reports whether the file at a path must be the newest in one run, however many files there are.
+	mayHideDamage func(path string) bool
 	// first is the run whose result counts.
 	first runResult
 	// accesses are those of all runs.
@@ -45,10 +49,14 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	timedPaths := v.first.TimedPaths
 	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount || v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {
+		runVariant := v.runVariant
 		if variant.NewestPath != "" && !rotatesTimes {
-			break
+			if !v.mayHideDamage(variant.NewestPath) {
+				continue
+			}
+			runVariant = v.runChecker // The accesses must not depend on the earlier images.
 		}
-		other, err := v.runVariant(variant)
+		other, err := runVariant(variant)
 		switch {
 		case err != nil:
 			return err
@@ -113,6 +121,41 @@ func (v *metadataVariation) runVariant(request observer.Request) (runResult, err
 		v.accesses = observer.RemoveRepeatedAccesses(slices.Concat(v.accesses, result.Accesses))
 	}
 	return result, err
+}
+
+// newestTrial identifies a run in which a file with some content was the newest.
+type newestTrial struct {
+	path            string
+	content, output digest.Hash
+}
+
+// mayHideDamage reports whether the file at filePath in img differs from that of the uncrashed run, and has not been the
+// newest with that content and output. A Python checker reports its use of times instead.
+func (r *Runner) mayHideDamage(img *image.Image, output []byte, filePath string) bool {
+	if r.isPython {
+		return false
+	}
+	trial := newestTrial{filePath, hashFile(img, filePath), digest.HashBytes(output)}
+	if r.newestTrials == nil {
+		r.newestTrials = map[newestTrial]bool{}
+		r.finalFiles, _ = r.Reference.buildFinalState()
+	}
+	isTried := r.newestTrials[trial]
+	r.newestTrials[trial] = true
+	return !isTried && (r.finalFiles == nil || trial.content != hashFile(r.finalFiles, filePath))
+}
+
+// hashFile returns the zero Hash unless filePath, which starts with the name of a server, is a regular file in img.
+func hashFile(img *image.Image, filePath string) digest.Hash {
+	for server, source := range img.GetDisks() {
+		name, isOnServer := strings.CutPrefix(filePath, "/"+img.GetServerName(server)+"/")
+		if size, err := source.GetSize("/" + name); isOnServer && err == nil {
+			content := make([]byte, size)
+			_, _ = source.ReadAt("/"+name, content, 0) // The disk is in memory.
+			return digest.HashBytes(content)
+		}
+	}
+	return digest.Hash{}
 }
 
 func newTimeError(timedPaths []string) error {

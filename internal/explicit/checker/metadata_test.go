@@ -1,12 +1,10 @@
 package checker
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/explicit/observer"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // varyManyFiles simulates a checker that has the status of 100 files, and fails if damagedPath is the newest.
@@ -32,6 +30,7 @@ func varyManyFiles(damagedPath string, opensOnlyNewest bool) (runCount int, err 
 		}
 		return result, nil
 	}}
+	variation.mayHideDamage = func(path string) bool { return path == damagedPath }
 	err = variation.varyMetadata(observer.Request{})
 	return runCount, err
 }
@@ -49,9 +48,7 @@ func TestOpeningNewestOfManyFilesIsRefused(t *testing.T) {
 }
 
 func TestSelectingNewestOfManyOpenedFilesIsRefused(t *testing.T) {
-	var violation error
 	if _, err := varyManyFiles("/37", false); err == nil {
-		violation = errors.New("the dependence on times is missed")
+		t.Error("the dependence on times is missed")
 	}
-	testutil.ExpectKnownBug(t, "A compiled checker that opens more than 16 files and judges only the newest can pass", violation)
 }

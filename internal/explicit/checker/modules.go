@@ -16,16 +16,24 @@ type Reference struct {
 	BuildFiles func(pair persistence.Set) *image.Image
 }
 
+// buildFinalState returns nil if r is zero or the recovery has no result.
+func (r Reference) buildFinalState() (files *image.Image, output []byte) {
+	if r.Graph == nil {
+		return nil, nil
+	}
+	pair := r.Graph.NewSet()
+	for node := range persistence.Node(r.Graph.GetNodeCount()) {
+		pair.Add(node)
+	}
+	return r.BuildFiles(pair), AppendOutput(nil, r.Graph, ListMarks(r.Graph), pair)
+}
+
 // rejectMissingModules returns an error if failed, the run on img and output, may have failed for lack of a Python module.
 func (r *Runner) rejectMissingModules(img *image.Image, output []byte, failed runResult) error {
 	isRequired := func(module string) bool { return !slices.Contains(r.optionalModules, module) }
-	if g := r.Reference.Graph; g != nil && slices.ContainsFunc(failed.SearchedModules, isRequired) {
-		pair := g.NewSet()
-		for node := range persistence.Node(g.GetNodeCount()) {
-			pair.Add(node)
-		}
-		if files := r.Reference.BuildFiles(pair); files != nil {
-			reference, err := r.runOnce(files, AppendOutput(nil, g, ListMarks(g), pair), r.firstRequest)
+	if slices.ContainsFunc(failed.SearchedModules, isRequired) {
+		if files, finalOutput := r.Reference.buildFinalState(); files != nil {
+			reference, err := r.runOnce(files, finalOutput, r.firstRequest)
 			if err == nil && reference.Status == 0 {
 				r.optionalModules = reference.SearchedModules
 				_, err = r.runOnce(img, output, r.firstRequest) // A replay leaves its own image.

@@ -44,6 +44,7 @@ func (r *Runner) GetAccesses() []image.Access { return r.accesses }
 
 // writeProgram stores the checker and its support files in the runner's directory.
 func (r *Runner) writeProgram(program []byte) (err error) {
+	r.isPython = pythonLinePattern.Match(program)
 	if interpreterLine := pythonLinePattern.Find(program); interpreterLine != nil && r.firstRequest.AllowsFork {
 		err = r.directory.WriteFile(programName+observer.SourceSuffix, program, 0o500)
 		program = slices.Concat(interpreterLine, fastExitScript)

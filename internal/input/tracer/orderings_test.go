@@ -3,6 +3,7 @@ package tracer
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/input/tracer/capture"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -140,4 +142,42 @@ func TestCoverageNamesWhatIsTested(t *testing.T) {
 	requireCoverage(t, options, observedSchedule, "no rerun has held")
 	failing := prepareOptions(t, "", "sh", "-c", "mkdir a/x & sleep 1; mkdir b/y; rmdir a/x")
 	requireCoverage(t, failing, "tested schedules", "reruns that are not judged (sh failed: exit status 1")
+}
+
+// The write must land between the sync and the test of the flag. A hold to the end only makes that test fail.
+func TestHoldThatChangesTheControlFlowEndsAfterEachCall(t *testing.T) {
+	t.Parallel()
+	const script = `(printf new >>a/f; mkdir flag) & sleep 0.5; sync b a/f; sleep 0.5
+		if [ -d flag ]; then mkdir a/done; fi; wait`
+	const expected = "fsync /; fsync /f; write /f 0 new; mkdir /done"
+	executions := recordExecutions(t, prepareOptions(t, ": >a/f", "sh", "-c", script))
+	if !slices.ContainsFunc(executions, func(e *trace.Trace) bool { return describeEvents(e) == expected }) {
+		t.Errorf("none of %d executions has the events %q", len(executions), expected)
+	}
+}
+
+func TestCandidatesAgreeWithAnEnumerationOfAllPairs(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, steps := rand.New(rand.NewPCG(seed, 0)), make([]capture.Step, 12)
+		for index := range steps {
+			op := []trace.Op{trace.Write, trace.Write, trace.Fsync, trace.Rename}[random.IntN(4)]
+			steps[index] = capture.Step{Task: fmt.Sprint(random.IntN(3)), Op: op, HasSucceeded: true, HasPeers: true}
+		}
+		var expected []int
+		for index, step := range steps {
+			for laterIndex := index + 1; laterIndex < len(steps); laterIndex++ {
+				later := steps[laterIndex]
+				areWrites := step.Op == trace.Write && later.Op == trace.Write
+				if later.Task == step.Task && areWrites {
+					break
+				} else if later.Task != step.Task && (!areWrites || laterIndex == len(steps)-1) {
+					expected = append(expected, index)
+					break
+				}
+			}
+		}
+		if actual, _ := listCandidates(steps); !slices.Equal(actual, expected) {
+			t.Fatalf("seed %d: candidates %v, expected %v", seed, actual, expected)
+		}
+	}
 }
