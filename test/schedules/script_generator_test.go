@@ -72,10 +72,22 @@ func generateDirectoryCall(random *rand.Rand, step int) string {
 	return selectValue(random, rename, rename, rename, create, create, unlink, write, write, "io.fsync(file)")
 }
 
+// generateDependentCall makes a call that often depends on whether a read has seen the call of another rank.
+func generateDependentCall(random *rand.Rand, step int) string {
+	name := selectValue(random, "/a/y", "/a/y", "/b/y")
+	call := selectValue(random, fmt.Sprintf("io.create(%q)", name), fmt.Sprintf(`io.rename("/a/x", %q)`, name),
+		fmt.Sprintf(`io.mkdir("/a/%d")`, step), `io.fsync_dir("/a")`, `io.fsync_dir("/b")`, "io.fsync(file)", "io.fsync(file)",
+		fmt.Sprintf(`io.write(file, 4090, "%c" * %d)`, 'A'+step, selectValue(random, 4, 12, 1000)),
+		fmt.Sprintf(`io.write(file, io.size("/a/file"), "%c")`, 'A'+step), "io.truncate(file, 4092)")
+	condition := selectValue(random, "True", "True", "True", `io.exists("/a/y")`, `not io.exists("/a/x")`,
+		`io.size("/a/file") not in (0, 100, 4096, 5000)`, `str(io.read_file("/a/file", 4090, 1)).isupper()`)
+	return condition + " and " + call
+}
+
 // generateScript returns a script whose ranks make stepCount calls, some of which race or fail.
 func generateScript(random *rand.Rand, stepCount int, generateCall callGenerator) string {
 	var source strings.Builder
-	rank, rankCount := 0, 1+random.IntN(3)
+	rank, rankCount := 0, selectValue(random, 1, 2, 2, 3, 3)
 	fmt.Fprintf(&source, `ranks = %d
 def setup(io):
   [io.mkdir(path) for path in %s]
@@ -102,5 +114,6 @@ var scriptFamilies = map[string]func(*rand.Rand) string{
 	"data":      func(random *rand.Rand) string { return generateScript(random, 5, generateDataCall) },
 	"names":     func(random *rand.Rand) string { return generateScript(random, 9, generateNameCall) },
 	"directory": func(random *rand.Rand) string { return generateScript(random, 8, generateDirectoryCall) },
+	"dependent": func(random *rand.Rand) string { return generateScript(random, 6, generateDependentCall) },
 	"commuting": func(random *rand.Rand) string { return generateWorkload(random, 2, 1).script },
 }

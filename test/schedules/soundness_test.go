@@ -3,23 +3,30 @@ package schedules
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
-var firstSeed = flag.Uint64("first-seed", 0, "seed of the first random script of each family")
+var (
+	scriptCount = flag.Uint64("scripts-per-family", 12, "number of random scripts of each family")
+	firstSeed   = flag.Uint64("first-script-seed", 0, "seed of the first of them")
+)
 
-// runOnRandomScripts runs test on *caseCount scripts of each family, and logs the sum of its results.
+// runOnRandomScripts runs test on *scriptCount scripts of each family, and logs the sum of its results.
 func runOnRandomScripts(t *testing.T, test func(t *testing.T, source string, options workload.Options) (outcomeCount int)) {
 	t.Helper()
 	var total atomic.Int64
 	t.Cleanup(func() { t.Logf("made %d comparisons", total.Load()) })
 	for family, generate := range scriptFamilies {
-		for seed := *firstSeed; seed < *firstSeed+*caseCount; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+*scriptCount; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", family, seed), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 1))
@@ -38,6 +45,44 @@ func TestGraphOfAnExecutionHasItsOutcomes(t *testing.T) {
 			if outcomeCount += len(outcomes); index == 0 && len(declared) < 500 {
 				requireSubset(t, recorded, declared, listContractOutcomes(t, recorded, nil, trace.Guarantees{}))
 			}
+		}
+		return outcomeCount
+	})
+}
+
+// listClasses returns all classes of the script of first.
+func listClasses(t *testing.T, first *trace.Trace) (classes []*record.Class) {
+	t.Helper()
+	job := testutil.RequireValue(workload.LoadScript(t.Context(), first.Workload))(t).NewJob(t.Context())
+	job.Workload = first.Workload
+	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return workload.StartServers(first.Servers) })
+	search := schedule.NewSearch(0)
+	for !search.GetBound().IsComplete {
+		for _, task := range search.TakeTasks() {
+			if class := testutil.RequireValue(recorder.RecordClass(t.Context(), task))(t); search.AddResult(class.Result) {
+				classes = append(classes, class)
+			}
+		}
+	}
+	return classes
+}
+
+func TestGraphsOfAllClassesHaveTheOutcomesOfEverySchedule(t *testing.T) {
+	t.Parallel()
+	runOnRandomScripts(t, func(t *testing.T, source string, options workload.Options) (outcomeCount int) {
+		executions := recordScript(t, source, options)
+		for range 3 {
+			options.Seed, options.ExecutionLimit = options.Seed+1, 1
+			executions = append(executions, recordScript(t, source, options)...)
+		}
+		expected := map[string]bool{}
+		for _, class := range listClasses(t, executions[0]) {
+			maps.Copy(expected, listDeclaredOutcomes(t, class.Trace, class.Edges))
+		}
+		for _, recorded := range executions {
+			outcomes := listRealOutcomes(t, recorded)
+			requireSubset(t, recorded, outcomes, expected)
+			outcomeCount += len(outcomes)
 		}
 		return outcomeCount
 	})
