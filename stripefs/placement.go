@@ -11,6 +11,7 @@ import (
 func GetPlacement() record.Placement {
 	return record.Placement{
 		ServerCount: MetadataServerCount, GetServer: func(id uint64) int { return ID(id).GetServer() },
+		HasLocalChanges: true, DiscardsUnsyncedData: true,
 		StorageCount: StorageServerCount, GetFirstStorage: func(id uint64) int { return ID(id).getFirstStorage() },
 	}
 }

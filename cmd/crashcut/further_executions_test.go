@@ -47,9 +47,9 @@ func readFurtherExecutionsCase(t *testing.T, name string) string {
 	return string(testutil.RequireValue(os.ReadFile(filepath.Join("testdata", "further_executions", name+".star")))(t))
 }
 
-func TestLimitOfTheRelaxedGraphIsUnknownUntilTheRunBudgetRises(t *testing.T) {
+func TestLimitOfTheContractGraphIsUnknownUntilTheRunBudgetRises(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the relaxed graph has 131,072 listings")
+		t.Skip("the contract graph has 131,072 listings")
 	}
 	w := newWorkspace(t)
 	w.writeFile("input.star", readFurtherExecutionsCase(t, "many_listings"))
@@ -64,26 +64,24 @@ func TestRecorderJudgesALateRaceUnderTheContractOfTheJob(t *testing.T) {
 	w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--contract", "close")
 }
 
-func TestReadOnlyRestartIsInterpretedOnTheRelaxedGraph(t *testing.T) {
+func TestReadOnlyRestartIsInterpretedOnTheContractGraph(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1))
 	w.requireText(w.runCommand(3, "check", "input.star").stdout, "--run-budget")
 }
 
-func TestRestartThatEnumeratesOnTheRelaxedGraphDoesNotPass(t *testing.T) {
+func TestRestartThatEnumeratesOnTheContractGraphDoesNotPass(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1)+"    io.create('/index')\n")
-	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
-	testutil.ExpectKnownBug(t, "the relaxed graph cannot interpret a restart that writes", errors.New("the job passes"))
+	w.requireText(w.runCommand(3, "check", "input.star", "--skip-fix-tests").stdout, "--run-budget")
 }
 
 func TestBugThatNeedsTwoRacesAtOnceDoesNotPass(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("input.star", readFurtherExecutionsCase(t, "two_racing_syncs"))
-	w.runCommand(0, "check", "input.star", "--skip-fix-tests", "--model", "ext4-writeback")
+	w.runCommand(1, "check", "input.star", "--skip-fix-tests", "--model", "ext4-writeback")
 	w.writeFile("input.star", readFurtherExecutionsCase(t, "two_racing_reads"))
-	w.runCommand(0, "check", "input.star", "--skip-fix-tests")
-	testutil.ExpectKnownBug(t, "an execution has one chosen race", errors.New("the jobs pass"))
+	w.runCommand(1, "check", "input.star", "--skip-fix-tests")
 }
 
 func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {

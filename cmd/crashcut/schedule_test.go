@@ -33,7 +33,7 @@ func TestErrorInAnotherScheduleIsARaceWithATestedBarrier(t *testing.T) {
 func TestScheduleThatCannotBeRecordedDoesNotPass(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("missed_signal.star")
-	w.requireText(w.runCommand(3, "check", "missed_signal.star").stdout, "could not be recorded")
+	w.requireText(w.runCommand(3, "check", "missed_signal.star").stdout, "have no verdict")
 }
 
 func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
@@ -47,12 +47,12 @@ func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
 	}
 }
 
-func TestCoverageNamesOmittedSchedulesAndPlacements(t *testing.T) {
+func TestOneExecutionStillCoversAllSchedulesAndPlacements(t *testing.T) {
 	w := newWorkspace(t)
 	w.copyScheduleCase("placement.star")
 	coverage := w.parseReports(w.runCommand(1, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage
-	if !coverage.HasKind("untried_schedules") || coverage.HasKind("untried_placements") {
-		t.Errorf("the coverage is %+v, expected untried schedules and no untried placement", coverage)
+	if !coverage.HasKind("schedule_classes") || coverage.HasKind("schedule_bound") || coverage.HasKind("untried_placements") {
+		t.Errorf("the coverage is %+v, expected all schedules and placements", coverage)
 	}
 }
 
@@ -63,7 +63,7 @@ func TestRareSchedulesAndPlacementsAreFound(t *testing.T) {
 	w.copyScheduleCase("restart_branch.star")
 	w.copyScheduleCase("unguarded_read.star")
 	reports := w.parseReports(w.runCommand(1, "check", ".", "--json", "--witness-directory", "w").stdout, 4)
-	for index, expected := range []string{"some ranks run ahead", "placed on other servers", "some ranks run ahead", "rank 1 runs ahead"} {
+	for index, expected := range []string{"some ranks run ahead", "placed on other servers", "some ranks run ahead", "some ranks run ahead"} {
 		if len(reports[index].Findings) != 1 {
 			t.Fatalf("%s has %d findings, expected 1", reports[index].Name, len(reports[index].Findings))
 		}

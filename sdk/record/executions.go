@@ -42,10 +42,10 @@ func MayRepeat(rank Rank) bool {
 	return isTraced && !traced.recorder.isFurtherExecution
 }
 
-// RecordExecutions is Record, followed by further executions of job that the first one shows to differ in the order
-// of conflicting calls, in the placement of directories or in the timing of background work. startServers
-// returns new servers for each of them. limit bounds the number of executions, apart from those
-// that the selector or a conflict requires. 0 selects the default, which is all plans for a job without a selector.
+// RecordExecutions is Record, followed by further executions of job. Those for the storage system's layer differ in
+// the order of requests, in the placement of directories or in the timing of background work. limit bounds their number,
+// apart from those that the selector finds failing; 0 selects the default, which is all for a job without a selector.
+// The selector adds those in which the program fails. startServers returns new servers for each execution.
 func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
 ) ([]*Trace, error) {
@@ -54,25 +54,19 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	}
 	job.startServers = startServers
 	job.applyStage(ctx, limit)
-	first, firstProfile, err := recordVerified(ctx, endpoints, job)
+	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
 	if errors.Is(err, errSizeLimit) {
 		return []*Trace{newUnrecordedTrace(endpoints, job)}, nil
 	} else if err != nil {
-		return nil, err
+		if first, firstProfile, err = recordFirstError(ctx, job, err); err != nil {
+			return nil, err
+		}
 	}
 	job.sizeLimit = 0
-	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}, isRaced: map[conflictClass]bool{}}
-	set.conflictSites, set.isJudged, set.isFollowed = map[conflictClass]bool{}, map[raceOutcome]bool{}, map[followedLoop]bool{}
-	set.isPlaced, set.raceOutcomes = map[conflictClass]bool{}, map[raceOutcome]bool{}
+	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}}
 	err = set.addExecutions(ctx, limit)
 	set.addUnrecordedSchedules()
 	return set.executions, err
-}
-
-type plannedExecution struct {
-	plan
-	recorded *Trace
-	profile  *profile
 }
 
 // executionSet collects the distinct executions of one job.
@@ -82,37 +76,55 @@ type executionSet struct {
 	executions []*Trace
 	signatures []xxh3.Uint128
 	payloads   payloadPool
-	// selector is nil if the job has none. It may omit executions only with canOmit.
-	selector     Selector
-	canOmit      bool
-	omittedCount int
-	// judgedCount counts the executions that only the selector has judged, and hasLimit is whether addLimit was called.
+	// selector is nil if the job has none. judgedCount counts the executions that only it has judged.
+	selector    Selector
 	judgedCount int
-	hasLimit    bool
-	// roles holds the sets of call sites that a rank has had. branches are the executions that have added to it or to outcomes,
-	// and have no relaxed graph yet.
-	roles    []map[Site]bool
-	outcomes []raceOutcome
-	branches []plannedExecution
-	// isRaced holds the classes of conflict that have been listed, and conflictSites the results of listNewConflictSites.
-	isRaced, conflictSites map[conflictClass]bool
-	// isJudged holds the outcomes that addRepetitionExecutions has seen.
-	isJudged   map[raceOutcome]bool
-	isFollowed map[followedLoop]bool
-	// dictatedAssertions are those of all dictated schedules, and isPlaced holds the classes of conflict that addUnsyncedRaces has listed.
-	dictatedAssertions []string
-	isPlaced           map[conflictClass]bool
-	// raceOutcomes holds the outcomes that addRaceOutcome has seen.
-	raceOutcomes map[raceOutcome]bool
-	// pollingPlans is the input of addPollingExecutions.
-	pollingPlans []plan
-	// errors are those of the schedules that could not be recorded.
+	// errors becomes trace.Execution.Errors.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
 	isFull bool
 }
 
-func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) error {
+func (j Job) hasSelector() bool {
+	return j.NewSelector != nil && j.DescribeRequest != nil && !j.RunsOnce
+}
+
+func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (err error) {
+	var selection Selection
+	first := s.executions[0]
+	if s.job.hasSelector() {
+		if s.selector = s.job.NewSelector(first); s.selector != nil {
+			recorder := s.job.NewClassRecorder(s.job.startServers)
+			recorder.payloads = s.getPayloads()
+			if selection, err = s.selector.SelectSchedules(ctx, recorder); err != nil {
+				return err
+			}
+		}
+		if s.selector == nil || selection.IsDeferred {
+			first.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.DeferredExecutions}}
+			return nil
+		}
+	}
+	s.errors = selection.Errors
+	untriedPlacementCount := 0
+	if !first.Workload.TestsOnlyApplication || !selection.CoversProgram {
+		untriedPlacementCount, err = s.addStorageExecutions(ctx, requestedCount)
+	}
+	for _, recorded := range s.executions[1:] {
+		if selection.CoversProgram {
+			const text = "further executions for the file system's layer"
+			recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.StorageExecution, Text: text, Count: 1}}
+		}
+	}
+	for _, recorded := range selection.Executions {
+		s.retainExecution(recorded)
+	}
+	first.Execution.Coverage = append(s.describeCoverage(untriedPlacementCount), selection.Coverage...)
+	return err
+}
+
+// addStorageExecutions records the plans of profile.listPlans, and those for background work.
+func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount int) (untriedPlacementCount int, err error) {
 	first := s.executions[0]
 	defaultLimit := min(baseExecutionLimit+extraEventBudget/(len(first.Events)+1), largestDefaultLimit)
 	if s.profile.hasServerWaits {
@@ -125,79 +137,82 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) er
 	// A plan may fail, or repeat an execution.
 	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
 	plans, classCount := s.profile.listPlans(assignments)
+	movePlans, moveClassCount, err := s.listMovePlans(ctx, assignments)
+	if err != nil {
+		return 0, err
+	}
+	plans, classCount = append(plans, movePlans...), classCount+moveClassCount
 	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
 		plans = append(plans, s.profile.newRandomPlan(index, assignments))
 	}
-	if s.job.NewSelector != nil && !s.job.RunsOnce {
-		if s.selector = s.job.NewSelector(first); s.selector == nil {
-			first.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.DeferredExecutions}}
-			return nil
-		}
-		s.canOmit = requestedCount == 0 && !first.Workload.RetainsAllExecutions && !s.profile.hasBackgroundWork && !s.profile.hasServerWaits &&
-			first.Workload.TestsOnlyApplication
-		if first.Workload.TestsOnlyApplication && s.selector.CoversApplication() && !s.profile.hasRacingRead() {
-			plans = nil
-		}
-	}
-	if (s.selector == nil || !s.selector.HasAllSchedules()) && !s.profile.hasSharedServer() && s.profile.hasRacingMark() {
-		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No relaxed graph stands for the other orders of the marks.
+	if s.selector == nil && !s.profile.hasSharedServer() && s.profile.hasRacingMark() {
+		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No contract graph has the other orders of the marks.
 	}
 	first.Execution.UntriedRaceCount = classCount
-	s.addRoles(first, s.profile)
 	addNextPlan := func(isNeeded func(*Trace) bool) error {
 		next := plans[0]
-		assignments = slices.DeleteFunc(assignments, func(other assignment) bool { return maps.Equal(other, next.directoryServers) })
+		assignments = slices.DeleteFunc(assignments, func(other Assignment) bool { return maps.Equal(other, next.directoryServers) })
 		plans, first.Execution.UntriedRaceCount = plans[1:], first.Execution.UntriedRaceCount-len(next.races)
 		return s.addExecution(ctx, next, isNeeded)
 	}
 	addPlans := func(limit int) (err error) {
-		for err == nil && len(plans) > 0 && len(s.executions)+s.omittedCount < limit {
-			err = addNextPlan(s.isNotRedundant)
+		for err == nil && len(plans) > 0 && len(s.executions) < limit {
+			err = addNextPlan(nil)
 		}
 		return err
 	}
 	if err := addPlans(min(limit, defaultLimit)); err != nil {
-		return err
+		return 0, err
 	}
-	if s.job.Placement.IncludesUnchangedDirectories && !s.job.RunsOnce { // No relaxed graph has second crashes.
-		for _, required := range s.job.Placement.listRestartPlans(first, assignments) {
-			if err := s.addExecution(ctx, required, func(*Trace) bool { return true }); err != nil {
-				return err
-			}
-		}
-		assignments = nil
-	}
-	for _, addRequired := range []func(context.Context) error{
-		s.addLateBackgroundExecution, s.addWaitExecutions, s.addRoleExecutions,
-		s.addDictatedExecutions, s.addConflictExecutions, s.addBranchExecutions, s.addPollingExecutions,
-	} {
+	for _, addRequired := range []func(context.Context) error{s.addLateBackgroundExecution, s.addWaitExecutions} {
 		if err := addRequired(ctx); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	err := addPlans(limit) // A higher limit only adds to the executions of the default.
-	// The remaining plans, apart from the random ones, can show bugs of the storage system. Its kinds of requests bound their number.
-	// A job with a limit cannot pass before it has selected again.
-	triesAllPlans := !s.hasLimit && !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
+	err = addPlans(limit) // A higher limit only adds to the executions of the default.
+	// The storage system's kinds of requests bound the number of the remaining plans, apart from the random ones.
+	triesAllPlans := !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
 	for err == nil && triesAllPlans && len(plans) > 0 && plans[0].stallSeed == 0 {
 		switch {
 		case s.selector == nil:
-			err = addNextPlan(s.isNotRedundant)
+			err = addNextPlan(nil)
 		case s.selector.HasStorageLimit(): // A retained execution already keeps the job from passing.
 			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
 			// The error stands for the remaining plans, whose entries in the coverage would advise more executions.
 			plans, assignments, first.Execution.UntriedRaceCount = nil, nil, 0
-		case len(plans[0].races) > 0: // Those that matter to the application are conflicts.
-			err = addNextPlan(func(recorded *Trace) bool { return s.countJudgedExecution(s.selector.HasNewStorageFailure(recorded)) })
 		default:
-			err = addNextPlan(s.hasNewFailure)
+			err = addNextPlan(s.judgeExecution)
 		}
 	}
-	if err == nil {
-		err = s.addBranchExecutions(ctx)
+	return len(assignments), err
+}
+
+// listMovePlans returns the races of the renames across directories in the other placements, which change their requests.
+func (s *executionSet) listMovePlans(ctx context.Context, assignments []Assignment) (plans []plan, classCount int, err error) {
+	listMoveRaces := func(p *profile) [][]race {
+		return slices.DeleteFunc(p.listRaces(), func(races []race) bool { return !races[0].class.hasMove })
 	}
-	first.Execution.Coverage = s.describeCoverage(len(assignments))
-	return err
+	first := s.executions[0]
+	if s.selector == nil || !slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) || len(listMoveRaces(s.profile)) == 0 {
+		return nil, 0, nil
+	}
+	for _, servers := range append(slices.Clip(assignments), s.job.Placement.joinDirectories(first)) {
+		_, placed, _, err := s.recordPlan(ctx, plan{directoryServers: servers})
+		if err != nil {
+			return nil, 0, err
+		} else if placed != nil {
+			added, count := placed.planRaces(listMoveRaces(placed), servers)
+			plans, classCount = append(plans, added...), classCount+count
+		}
+	}
+	return plans, classCount, nil
+}
+
+func (s *executionSet) judgeExecution(recorded *Trace) (hasNewFailure bool) {
+	if hasNewFailure = s.selector.HasNewStorageFailure(recorded); !hasNewFailure {
+		s.judgedCount++
+	}
+	return hasNewFailure
 }
 
 // addError notes why a schedule is not judged, which keeps the job from passing.
@@ -207,50 +222,34 @@ func (s *executionSet) addError(message string) {
 	}
 }
 
-// addExecution records one plan, and retains the execution if it is new and isNeeded. It notes an error that has kept
-// the execution from being recorded.
+// addExecution records one plan, and retains the execution if it is new and isNeeded, which may be nil, holds. It notes an error
+// that has kept the execution from being recorded.
 func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
-	_, _, err := s.addProfiledExecution(ctx, selected, isNeeded)
-	return err
-}
-
-// addProfiledExecution is addExecution, and returns the execution with its profile, or nil if it was not recorded.
-func (s *executionSet) addProfiledExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*Trace, *profile, error) {
 	if s.signatures == nil {
 		s.addSignature(s.executions[0])
 	}
-	recorded, recordedProfile, endpoints, err := s.recordPlan(ctx, selected)
-	if recorded == nil {
-		return nil, nil, err
+	recorded, _, endpoints, err := s.recordPlan(ctx, selected)
+	if recorded == nil || !s.addSignature(recorded) {
+		return err
 	}
-	if s.addSignature(recorded) {
-		recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
-		// Each of the many requests before a retry limit would get a race.
-		hasVariants := s.selector != nil && selected.pollingSite == Site{}
-		if polling := selected; hasVariants {
-			for _, polling.pollingSite = range recordedProfile.pollingSites {
-				s.pollingPlans = append(s.pollingPlans, polling)
-			}
-		}
-		isBranch := hasVariants && s.addRoles(recorded, recordedProfile)
-		if isBranch {
-			s.branches = append(s.branches, plannedExecution{selected, recorded, recordedProfile})
-		}
-		if !isNeeded(recorded) && !isBranch {
-			return recorded, recordedProfile, nil
-		}
-		if s.isFull = len(s.executions) == trace.MaxExecutionCount; s.isFull {
-			s.addError(fmt.Sprintf("the races of the workload need more than %d executions; order some calls with a barrier", trace.MaxExecutionCount))
-			return nil, nil, nil
-		}
-		if s.executions, err = append(s.executions, recorded), verifyDisks(recorded, endpoints); s.selector != nil {
-			s.selector.RetainExecution(recorded)
-		}
+	recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
+	if isNeeded != nil && !isNeeded(recorded) {
+		return nil
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+	if err := verifyDisks(recorded, endpoints); err != nil {
+		return fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
-	return recorded, recordedProfile, nil
+	s.retainExecution(recorded)
+	return nil
+}
+
+func (s *executionSet) retainExecution(recorded *Trace) {
+	if s.isFull = len(s.executions) == trace.MaxExecutionCount; s.isFull {
+		const format = "the races of the workload need more than %d executions; order some calls with a barrier"
+		s.addError(fmt.Sprintf(format, trace.MaxExecutionCount))
+		return
+	}
+	recorded.Execution.Index, s.executions = len(s.executions), append(s.executions, recorded)
 }
 
 // recordPlan returns no trace after an error, including one that it only notes.
@@ -270,9 +269,6 @@ func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *
 		return nil, nil, nil, nil
 	} else if err != nil {
 		return nil, nil, nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
-	}
-	if s.selector != nil {
-		s.selector.ChargeRecording(recorded)
 	}
 	return recorded, recordedProfile, endpoints, nil
 }

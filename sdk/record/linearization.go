@@ -12,7 +12,12 @@ func (c *ClassRecorder) RecordLinearization(
 	ctx context.Context, class *Class, selectStep func(enabled []int) int, placement Assignment,
 ) (*Trace, error) {
 	s := newStepper(c.job)
-	s.linearization = newLinearization(class, selectStep)
+	positions := make([]int, len(class.Steps))
+	s.linearization = newLinearization(class, func(enabled []int) int {
+		selected := selectStep(enabled)
+		positions[selected] = len(s.steps)
+		return selected
+	})
 	r, err := c.runPlan(ctx, plan{stepper: s, directoryServers: placement})
 	if err != nil {
 		return nil, err
@@ -20,6 +25,7 @@ func (c *ClassRecorder) RecordLinearization(
 	if !slices.Equal(r.listReturnedRanks(), class.hasReturned) {
 		return nil, errNondeterminism
 	}
+	r.trace.Execution.Races = class.listRaces(r.trace.Events, s.steps, positions)
 	r.removeFailedCalls()
 	recorded := new(r.trace)
 	if err := errors.Join(checkHoleLimit(recorded), verifyDisks(recorded, r.endpoints)); err != nil {

@@ -1,10 +1,6 @@
 package record
 
-import (
-	"path"
-
-	"lakemoor.example/crashcut/sdk/trace"
-)
+import "path"
 
 // pathRead is a read by path, which is no call of the trace.
 type pathRead struct {
@@ -24,17 +20,6 @@ func TraceRead(rank Rank, name, readPath string, site Site) (endRead func()) {
 	return func() {
 		traced.operationID++
 		traced.finishedReads[traced.read] = traced.segmentIndex + 1
-		if counts := traced.recorder.profile.readCounts; counts != nil {
-			counts[segmentID{rank: traced.index, index: traced.segmentIndex, read: traced.read}]++
-		}
 		traced.read = pathRead{}
 	}
-}
-
-// getSite returns the source line of a segment, or zero for requests outside any call and TraceRead.
-func (p *profile) getSite(s *segment) Site {
-	if s.call == trace.None {
-		return s.read.site
-	}
-	return p.sites[p.calls[s.call].Site]
 }

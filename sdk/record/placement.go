@@ -1,12 +1,8 @@
 package record
 
 import (
-	"maps"
 	"math/bits"
-	"path"
 	"slices"
-	"strings"
-	"unicode"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -20,10 +16,14 @@ type Placement struct {
 	// StorageCount and GetFirstStorage are the same for the server on which the data of a file starts.
 	StorageCount    int
 	GetFirstStorage func(fileID uint64) int
-	// IncludesUnchangedDirectories places those of the setup apart too, for a job that can change them after a crash.
-	IncludesUnchangedDirectories bool
-	// JoinsUnchangedDirectories also places a single one with the root, for a job that can rename or make directories after a crash.
-	JoinsUnchangedDirectories bool
+	// HasLocalChanges declares a guarantee that refutes failures: in every schedule and placement, a name or size changes
+	// by a disk call on the server of its directory, and data by a write on the server of its stripe, during the
+	// client's request. So a disk that orders those calls orders the changes. The storage servers follow the others, and
+	// a rename between two servers is durable when it returns.
+	HasLocalChanges bool
+	// DiscardsUnsyncedData declares that, on a disk that can expose stale data, recovery discards the data of a file
+	// beyond the length that a sync has found on its server, after it had synced the size.
+	DiscardsUnsyncedData bool
 }
 
 // CreationKey identifies a file or directory in every execution: it is the object with that Index among those created at Path.
@@ -115,15 +115,7 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	}
 	// A directory without a key, such as the root, cannot move. It gets the number 0.
 	keys, groups := listCreations(t, false), make([][]CreationKey, p.ServerCount)
-	directoryIDs := listChangedDirectories(t)
-	for _, call := range t.Calls {
-		for _, id := range []uint64{call.DirectoryID, call.FileID} {
-			if p.IncludesUnchangedDirectories && call.Name == "mkdir" && !slices.Contains(directoryIDs, id) {
-				directoryIDs = append(directoryIDs, id)
-			}
-		}
-	}
-	for _, id := range directoryIDs {
+	for _, id := range listChangedDirectories(t) {
 		if server, key := p.GetServer(id), keys[id]; key.Path == "" {
 			groups[server] = append([]CreationKey{key}, groups[server]...)
 		} else {
@@ -145,133 +137,38 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 	return assignments
 }
 
-const (
-	// isolatedDirectoryLimit is the number of directories above which those whose paths differ only in digits move together.
-	isolatedDirectoryLimit = 4
-	// tripleDirectoryLimit is the number of directories up to which all get parity masks. They need 10.
-	tripleDirectoryLimit = 15
-)
-
-// listJoiningAssignments returns maps that put any two directories of t on one server, and any third on another, unless t or
-// listAssignments has that map. A rename between two servers may sync both, so only one within a server can be lost.
-// A change that precedes a sync of a second directory and a change of a third can be lost only apart from both.
-func (p Placement) listJoiningAssignments(t *Trace) []assignment {
-	keys, all, groups := listCreations(t, false), map[uint64]bool{}, map[string]map[uint64]bool{}
-	if !p.JoinsUnchangedDirectories && len(keys) < 2 {
-		return nil
-	}
-	for id, key := range keys {
-		if len(keys) > isolatedDirectoryLimit {
-			key.Path = strings.Join(strings.FieldsFunc(key.Path, unicode.IsDigit), "")
-		}
-		if groups[key.Path] == nil {
-			groups[key.Path] = map[uint64]bool{}
-		}
-		all[id], groups[key.Path][id] = true, true
-	}
-	numberedSubsets := listNumberedSubsets(t, groups, len(keys) <= tripleDirectoryLimit)
-	if groups["/"] = all; len(groups) == 2 {
-		groups["/"] = nil // No other map joins the only group with the root.
-	}
-	assignments := p.listAssignments(t)
-	for _, servers := range assignments {
-		delete(servers, CreationKey{})
-	}
-	separatingCount := len(assignments)
-	var subsets []map[uint64]bool
-	for _, pattern := range slices.Sorted(maps.Keys(groups)) {
-		subsets = append(subsets, groups[pattern])
-	}
-	for _, subset := range append(subsets, numberedSubsets...) {
-		servers := p.separateDirectories(t, subset)
-		if servers != nil && !slices.ContainsFunc(assignments, func(other assignment) bool { return maps.Equal(other, servers) }) {
-			assignments = append(assignments, servers)
+// BuildAssignment returns the placement of t, in which the objects with the IDs in servers have moved there.
+func (p Placement) BuildAssignment(t *Trace, servers map[uint64]int) Assignment {
+	built := Assignment{}
+	for isFile, getServer := range map[bool]func(uint64) int{false: p.GetServer, true: p.GetFirstStorage} {
+		for id, key := range listCreations(t, isFile) {
+			if server, hasMoved := servers[id]; hasMoved {
+				built[key] = server
+			} else if getServer != nil {
+				built[key] = getServer(id)
+			}
 		}
 	}
-	return assignments[separatingCount:]
+	return built
 }
 
-// listRestartPlans returns a plan for each of directoryAssignments and listJoiningAssignments.
-// Where a server orders the data of different files, it adds
-// plans such that, of any two files of t, one moves to the next storage server without the other.
-func (p Placement) listRestartPlans(t *Trace, directoryAssignments []assignment) (plans []plan) {
-	for _, servers := range slices.Concat(directoryAssignments, p.listJoiningAssignments(t)) {
-		plans = append(plans, plan{directoryServers: servers})
-	}
-	if p.StorageCount < 2 || !hasDataJournal(t) {
-		return plans
-	}
-	keys := listCreations(t, true)
-	for bit := range bits.Len(uint(max(len(keys), 1) - 1)) {
-		servers := assignment{}
-		for number, id := range slices.Sorted(maps.Keys(keys)) {
-			servers[keys[id]] = (p.GetFirstStorage(id) + number>>bit&1) % p.StorageCount
+// joinDirectories returns the placement in which all directories of t are on the server of the root.
+func (p Placement) joinDirectories(t *Trace) Assignment {
+	joined, keys := Assignment{}, listCreations(t, false)
+	if first := slices.IndexFunc(t.Calls, func(call Call) bool { return call.Name == "mkdir" }); first >= 0 && p.GetServer != nil {
+		for _, key := range keys {
+			joined[key] = p.GetServer(t.Calls[first].DirectoryID)
 		}
-		plans = append(plans, plan{fileServers: servers})
 	}
-	return plans
+	return joined
 }
 
-// hasDataJournal reports whether a server of t orders the data of different files.
-func hasDataJournal(t *Trace) bool {
-	return slices.ContainsFunc(t.Servers, func(server Server) bool { return server.Model == "ext4-journal" })
-}
+// GetPlacement returns that of the job.
+func (c *ClassRecorder) GetPlacement() Placement { return c.job.Placement }
 
-// separateDirectories returns an assignment that puts the given directories of t on one server, and the others on
-// the next. It returns nil if t has that placement.
-func (p Placement) separateDirectories(t *Trace, isSeparated map[uint64]bool) assignment {
-	isInRoot := func(call Call) bool { return call.Name == "mkdir" && path.Dir(call.Path) == "/" }
-	index := slices.IndexFunc(t.Calls, isInRoot)
-	if p.ServerCount < 2 || index < 0 {
-		return nil
-	}
-	rootID, servers, isChanged := t.Calls[index].DirectoryID, assignment{}, false
-	for id, key := range listCreations(t, false) {
-		if servers[key] = p.GetServer(rootID); isSeparated[id] != isSeparated[rootID] { // The root cannot move.
-			servers[key] = (p.GetServer(rootID) + 1) % p.ServerCount
-		}
-		isChanged = isChanged || servers[key] != p.GetServer(id)
-	}
-	if !isChanged {
-		return nil
-	}
-	return servers
-}
+// tripleDirectoryLimit is the number of directories up to which all get parity masks. They need 10.
+const tripleDirectoryLimit = 15
 
 func isRenameAcrossDirectories(call Call) bool {
 	return call.NewDirectoryID != 0 && call.NewDirectoryID != call.DirectoryID && call.Begin != trace.None
-}
-
-// listLossyAssignments returns the placements in which the directories isLossy most likely lose their changes: apart
-// from the others. A rename between two servers may sync both, so they are also tried with the other directory of each rename.
-func (p Placement) listLossyAssignments(t *Trace, isLossy map[uint64]bool) (assignments []assignment) {
-	if len(isLossy) == 0 {
-		return []assignment{nil}
-	}
-	for count := 0; count < len(isLossy); {
-		assignments, count = append(assignments, p.separateDirectories(t, isLossy)), len(isLossy)
-		isJoined := maps.Clone(isLossy)
-		for _, call := range t.Calls {
-			if isRenameAcrossDirectories(call) && (isLossy[call.DirectoryID] || isLossy[call.NewDirectoryID]) {
-				isJoined[call.DirectoryID], isJoined[call.NewDirectoryID] = true, true
-			}
-		}
-		isLossy = isJoined
-	}
-	return assignments
-}
-
-// listFileAssignments returns each rotation of the files isLossy over the storage servers. The other files of t stay where they are.
-func (p Placement) listFileAssignments(t *Trace, isLossy map[uint64]bool) (assignments []assignment) {
-	keys := listCreations(t, true)
-	for rotation := 1; rotation < p.StorageCount && len(isLossy) > 0 && len(isLossy) < len(keys); rotation++ {
-		servers := assignment{}
-		for id, key := range keys {
-			if servers[key] = p.GetFirstStorage(id); isLossy[id] {
-				servers[key] = (servers[key] + rotation) % p.StorageCount
-			}
-		}
-		assignments = append(assignments, servers)
-	}
-	return assignments
 }

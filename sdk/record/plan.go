@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // plan says how one execution differs from the first. The zero value is the first.
@@ -16,17 +14,10 @@ type plan struct {
 	// down, and -1 from rank 0 up. The two orders put each call of a rank before and after each unordered call
 	// of every other rank.
 	rankOrder int
-	// pivotRank rotates that order: it counts as the lowest rank.
-	pivotRank int
 	races     []race
-	pauses    []trace.Pause
-	// baseRaceCount is the number of races that precede those of the last appendRaces.
-	baseRaceCount int
-	// pollingSite, unless zero, is a line at which the first polling rank ends no hold.
-	pollingSite Site
-	// directoryServers and fileServers place new objects.
-	directoryServers, fileServers assignment
-	timers                        timerPolicy
+	// directoryServers places new objects.
+	directoryServers assignment
+	timers           timerPolicy
 	// extraGenerationCount prolongs the periodic tasks. isProbe stops them once they have done nothing new for probeBudget.
 	extraGenerationCount int
 	isProbe              bool
@@ -49,20 +40,25 @@ func getTimerPolicy(index int) timerPolicy {
 	return [...]timerPolicy{earlyTimers, lateTimers, randomTimers, reversedTimers}[index%int(reversedTimers)]
 }
 
+// planRaces returns plans with one race of each of classes, in the placement that p was recorded with.
+func (p *profile) planRaces(classes [][]race, servers assignment) (plans []plan, classCount int) {
+	for classCount = len(classes); len(classes) > 0; {
+		var races []race
+		races, classes = packRaces(classes)
+		for index := range races {
+			races[index].description = p.describeRace(races[index])
+		}
+		plans = append(plans, plan{races: races, directoryServers: servers})
+	}
+	return plans, classCount
+}
+
 // listPlans returns plans for all race classes and assignments, the most promising first, and the number of those classes.
 func (p *profile) listPlans(assignments []assignment) (plans []plan, classCount int) {
 	var racePlans []plan
 	if p.hasSharedServer() {
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
-		classes := p.listRaces()
-		for classCount = len(classes); len(classes) > 0; {
-			var races []race
-			races, classes = packRaces(classes)
-			for index := range races {
-				races[index].description = p.describeRace(races[index])
-			}
-			racePlans = append(racePlans, plan{races: races})
-		}
+		racePlans, classCount = p.planRaces(p.listRaces(), nil)
 	}
 	// A race keeps the first placement, which the number of exchanges in a call depends on.
 	var otherPlans []plan
@@ -98,23 +94,29 @@ func (p *profile) newRandomPlan(index int, assignments []assignment) plan {
 	return random
 }
 
+// DescribeSchedule returns the trace.Execution.Description of a result of ClassRecorder.RecordLinearization.
+func DescribeSchedule(hasSeveralRanks, movesDirectories, movesFiles bool) string {
+	return plan{}.describePlan(hasSeveralRanks, movesDirectories, movesFiles)
+}
+
 func (p plan) describeDifferences() string {
+	return p.describePlan(false, len(p.directoryServers) > 0, false)
+}
+
+func (p plan) describePlan(ordersSteps, movesDirectories, movesFiles bool) string {
 	var parts []string
 	for _, difference := range []struct {
 		applies bool
 		text    string
 	}{
-		{p.pivotRank > 0 && p.rankOrder > 0, fmt.Sprintf("rank %d runs behind the others", p.pivotRank)},
-		{p.pivotRank > 0 && p.rankOrder < 0, fmt.Sprintf("rank %d runs ahead of the others", p.pivotRank)},
-		{p.pivotRank == 0 && p.rankOrder > 0, "higher ranks run ahead of lower ones"},
-		{p.pivotRank == 0 && p.rankOrder < 0, "lower ranks run ahead of higher ones"},
+		{p.rankOrder > 0, "higher ranks run ahead of lower ones"},
+		{p.rankOrder < 0, "lower ranks run ahead of higher ones"},
 		{len(p.races) > 0, "conflicting calls are reordered"},
-		{len(p.pauses) > 0, "some ranks run ahead of others"},
-		{p.pollingSite != Site{}, fmt.Sprintf("the loop at %s:%d reaches its retry limit", p.pollingSite.File, p.pollingSite.Line)},
+		{ordersSteps, "some ranks run ahead of others"},
 		{p.stallSeed != 0, "random messages are delayed"},
 		{p.reversesServerWaits, "requests between servers and concurrent syncs are reordered"},
-		{len(p.directoryServers) > 0, "directories are placed on other servers"},
-		{len(p.fileServers) > 0, "files start on other storage servers"},
+		{movesDirectories, "directories are placed on other servers"},
+		{movesFiles, "files start on other storage servers"},
 		{p.timers == earlyTimers, "background work runs after every request"},
 		{p.timers == lateTimers && p.timerResumeCount == 0, "background work runs last"},
 		{p.timers == randomTimers, "background work runs after random requests"},

@@ -57,11 +57,6 @@ type profile struct {
 	markedPhases map[int]bool
 	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
 	idleExchangeCount int
-	// pollingSites are the lines at which an idle rank has ended a hold, and pollingExchangeCount counts the exchanges of continuePolling.
-	pollingSites         []Site
-	pollingExchangeCount int
-	// readCounts has the number of finished calls of TraceRead per segment ID. It is nil during the setup.
-	readCounts map[segmentID]int
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool
@@ -147,24 +142,4 @@ func (p *profile) sharesServerInPhaseOf(isSelected func(*segment) bool) bool {
 		}
 	}
 	return false
-}
-
-// hasRacingRead reports whether a rank reads, or has a call refused, in a phase in which another uses a disk.
-// Its later calls may then depend on the schedule. The read of a file that only its own rank changes does not count.
-func (p *profile) hasRacingRead() bool {
-	const severalRanks = -1
-	writers, changes := map[int]int{}, changeIndex{}
-	for _, current := range p.segments {
-		changes.addCall(current.rank, p.getCall(current)) // A server with a cache changes a file without a disk call.
-		if rank, exists := writers[current.phase]; current.usesDisk && exists && rank != current.rank {
-			writers[current.phase] = severalRanks
-		} else if current.usesDisk {
-			writers[current.phase] = current.rank
-		}
-	}
-	return slices.ContainsFunc(p.segments, func(current *segment) bool {
-		rank, exists := writers[current.phase]
-		isSharedRead := p.getCall(current).Name == "read" && !changes.isPrivateRead(current.rank, p.getCall(current))
-		return exists && rank != current.rank && (current.call == trace.None || isSharedRead || p.failedCalls[current.call])
-	})
 }

@@ -16,14 +16,9 @@ const neighborSearchLength = 256
 type race struct {
 	outer, inner  *segment
 	exchangeIndex int
-	// readCount, unless 0, replaces exchangeIndex: inner runs after that many repetitions of the read of outer.
-	readCount int
 	// isSplit lets the first half of the exchange's requests precede inner too.
-	isSplit bool
-	// isExtended lets the rank of inner continue until it waits for another.
-	isExtended bool
-	// lateChange, unless nil, is outer or the segment before it. It is held until all other ranks wait.
-	lateChange  *segment
+	isSplit     bool
+	class       raceClass
 	description string
 }
 
@@ -47,6 +42,8 @@ type raceClass struct {
 	// remainingCount counts distinct exchanges from the end, because the depth of a path changes only the first ones.
 	remainingCount int
 	isSplit        bool
+	// hasMove is whether one of the calls is a rename across directories.
+	hasMove bool
 }
 
 // objectKey is a file or directory in one phase, by ID or by path, as the object of a call or as its parent.
@@ -81,6 +78,10 @@ func (p *profile) listObjects(s *segment) (keys []objectKey) {
 		}
 	}
 	return keys
+}
+
+func haveCommonRange(a, b *Call) bool {
+	return max(a.Offset, b.Offset) < min(a.Offset+int64(len(a.Data)), b.Offset+int64(len(b.Data)))
 }
 
 // segmentIndex holds, for each object, one list of segments per call name, in the order of the execution.
@@ -161,6 +162,8 @@ func (p *profile) listRaces() (lists [][]race) {
 	index, races := p.indexSegments(), map[raceClass][]race{}
 	var classes []raceClass
 	addRace := func(class raceClass, added race) {
+		class.hasMove = isRenameAcrossDirectories(*p.getCall(added.outer)) || isRenameAcrossDirectories(*p.getCall(added.inner))
+		added.class = class
 		if races[class] = append(races[class], added); len(races[class]) == 1 {
 			classes = append(classes, class)
 		}
@@ -176,7 +179,7 @@ func (p *profile) listRaces() (lists [][]race) {
 				sizes, exchangeIndexes = []int{1}, []int{0}
 			}
 			for position, exchangeIndex := range exchangeIndexes {
-				class := raceClass{p.getCall(outer).Name, p.getCall(inner).Name, related, len(exchangeIndexes) - position, false}
+				class := raceClass{p.getCall(outer).Name, p.getCall(inner).Name, related, len(exchangeIndexes) - position, false, false}
 				addRace(class, race{outer: outer, inner: inner, exchangeIndex: exchangeIndex})
 				if class.isSplit = sizes[exchangeIndex] > 1; class.isSplit {
 					addRace(class, race{outer: outer, inner: inner, exchangeIndex: exchangeIndex, isSplit: true})

@@ -50,7 +50,7 @@ type Job struct {
 	// sizeLimit and skipsDryRun are those of Stage.
 	sizeLimit   int
 	skipsDryRun bool
-	// RunsOnce makes a limit of 1 strict: neither the selector nor a conflict adds an execution.
+	// RunsOnce makes a limit of 1 strict: the selector adds no execution.
 	RunsOnce bool
 	// Workload becomes that of the traces.
 	Workload trace.Workload
@@ -68,13 +68,13 @@ func (j Job) validateFields() error {
 // Record runs job against servers whose disks were empty when they started. It checks that the
 // trace rebuilds their disks. It returns the first error of any rank.
 func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) {
-	recorded, _, err := recordVerified(ctx, endpoints, job)
+	recorded, _, err := recordVerified(ctx, endpoints, job, plan{})
 	return recorded, err
 }
 
 // recordVerified records the first execution.
-func recordVerified(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, *profile, error) {
-	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, job, plan{}, nil)
+func recordVerified(ctx context.Context, endpoints []Endpoint, job Job, selected plan) (*Trace, *profile, error) {
+	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, job, selected, nil)
 	if err == nil {
 		err = verifyDisks(recorded, endpoints)
 	}
@@ -119,7 +119,6 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		isFurtherExecution: selected.idleExchangeLimit > 0 || selected.stepper != nil,
 	}
 	maps.Copy(r.assignedServers, selected.directoryServers)
-	maps.Copy(r.assignedServers, selected.fileServers)
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
 	return r
 }
@@ -184,8 +183,6 @@ type recorder struct {
 	races           map[segmentID]*activeRace
 	holds           []*hold
 	profile         profile
-	// pollingRank is the rank that polls at plan.pollingSite while all holds stay, or nil.
-	pollingRank *tracedRank
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
 	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.
@@ -200,14 +197,10 @@ type recorder struct {
 func (r *recorder) beginPlan(selected plan) {
 	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}, backgroundCalls: map[backgroundCall]bool{}}
 	r.stepper = selected.stepper
-	r.profile.readCounts = map[segmentID]int{}
 	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
 	for _, planned := range selected.races {
 		active := &activeRace{race: planned}
 		r.races[planned.outer.segmentID], r.races[planned.inner.segmentID] = active, active
-		if planned.lateChange != nil {
-			r.races[planned.lateChange.segmentID] = active
-		}
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
@@ -77,32 +75,4 @@ func listParityMasks(count int) (masks []uint) {
 		}
 	}
 	return masks
-}
-
-// listNumberedSubsets returns a subset per parity mask of the directories in groups. Without includesAll, it omits
-// those that the setup of t has not made, and a group with one directory per rank. It returns nil unless another group has several.
-func listNumberedSubsets(t *Trace, groups map[string]map[uint64]bool, includesAll bool) (subsets []map[uint64]bool) {
-	groupSizes, rankCount := map[uint64]int{}, len(t.Processes)-len(t.Servers)
-	for _, group := range groups {
-		for id := range group {
-			groupSizes[id] = len(group)
-		}
-	}
-	var ids []uint64
-	for _, call := range t.Calls {
-		if size := groupSizes[call.FileID]; call.Name == "mkdir" && (includesAll || call.Begin == trace.None && (size == 1 || size != rankCount)) {
-			ids = append(ids, call.FileID)
-		}
-	}
-	if !slices.ContainsFunc(ids, func(id uint64) bool { return groupSizes[id] > 1 }) {
-		return nil
-	}
-	for _, mask := range listParityMasks(len(ids) + 1) { // The root has the index 0.
-		subset := map[uint64]bool{}
-		for index, id := range ids {
-			subset[id] = bits.OnesCount(uint(index+1)&mask)%2 == 1
-		}
-		subsets = append(subsets, subset)
-	}
-	return subsets
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +9,7 @@ import (
 
 const testRootID = 2
 
-var testPlacement = Placement{ServerCount: 2, GetServer: func(id uint64) int { return int(id % 2) }, IncludesUnchangedDirectories: true}
+var testPlacement = Placement{ServerCount: 2, GetServer: func(id uint64) int { return int(id % 2) }}
 
 // newDirectoryTrace returns a trace that makes count directories in the root. Their names have no digits.
 func newDirectoryTrace(count int) *Trace {
@@ -31,20 +30,5 @@ func TestUnusedDirectoriesOfRestartMoveTogether(t *testing.T) {
 	}
 	if len(placements) != 4 || len(pairs) != 4 {
 		t.Errorf("%d placements put a used and an unused directory on %d pairs of servers, expected 4 and 4", len(placements), len(pairs))
-	}
-}
-
-func TestEachOfManyNamedDirectoriesIsPlacedAlone(t *testing.T) {
-	recorded := newDirectoryTrace(66)
-	assignments := testPlacement.listJoiningAssignments(recorded)
-	for _, call := range recorded.Calls {
-		isAlone := func(servers assignment) bool {
-			return !slices.ContainsFunc(recorded.Calls, func(other Call) bool {
-				return other.Path != call.Path && servers[CreationKey{Path: other.Path}] == servers[CreationKey{Path: call.Path}]
-			})
-		}
-		if !slices.ContainsFunc(assignments, isAlone) {
-			t.Fatalf("no assignment puts %s alone on a server", call.Path)
-		}
 	}
 }

@@ -23,7 +23,7 @@ type hold struct {
 }
 
 // The priorities of the holds of a race: the outer call has begun, and may have locks.
-const innerPriority, outerPriority, lateChangePriority = 0, 1, 2
+const innerPriority, outerPriority = 0, 1
 
 // releaseSatisfiedHolds ends each hold whose condition is true.
 func (r *recorder) releaseSatisfiedHolds() {
@@ -60,16 +60,13 @@ func (r *recorder) releaseHold(index int) {
 func (r *recorder) detectPolling(rank *tracedRank) {
 	rank.idleExchangeCount++
 	r.profile.idleExchangeCount = max(r.profile.idleExchangeCount, rank.idleExchangeCount)
-	if r.continuePolling(rank) {
-		return
-	}
 	rank.recentExchangeCount++
 	isIdle := rank.idleExchangeCount > r.plan.idleExchangeLimit
 	if r.plan.idleExchangeLimit == 0 || !isIdle && rank.recentExchangeCount <= r.plan.exchangeLimit/exchangeLimitFactor {
 		return
 	}
 	rank.idleExchangeCount, rank.recentExchangeCount = 0, 0
-	if isIdle && (r.canContinueRaces(rank) || r.beginPolling(rank)) {
+	if isIdle && r.canContinueRaces(rank) {
 		return
 	}
 	r.plan.idleExchangeLimit = max(minimumIdleExchangeLimit, r.plan.idleExchangeLimit/2)
@@ -109,42 +106,22 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	r.detectPolling(rank)
 	deliver := func() { r.deliverRequests(e, 0, len(e.requests)) }
 	position, exchangeIndex := e.segment.segmentID, len(e.segment.exchangeSizes)-1
-	pauseIndex := r.takePause(rank)
 	switch current := r.races[position]; {
-	case pauseIndex >= 0:
-		r.holds = append(r.holds, &hold{priority: -pauseIndex, deliver: deliver})
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
-		rotatedIndex := (rank.index + len(r.ranks) - r.plan.pivotRank) % len(r.ranks)
-		priority := lateChangePriority + len(r.ranks) + r.plan.rankOrder*rotatedIndex // A race may be waiting for the rank.
+		priority := outerPriority + 1 + len(r.ranks) + r.plan.rankOrder*rank.index // A race may be waiting for the rank.
 		r.holds = append(r.holds, &hold{priority: priority, deliver: deliver})
 	case current != nil && position == current.inner.segmentID && exchangeIndex == 0:
 		outerRank := r.ranks[current.outer.rank]
 		current.innerExchange = e
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
-			return current.isOuterPaused() || current.readCount == 0 && outerRank.hasLeftSegment(current.outer)
+			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
 		}})
-	case current != nil && current.lateChange != nil && position == current.lateChange.segmentID && exchangeIndex == 0:
-		r.holds = append(r.holds, &hold{priority: lateChangePriority, deliver: deliver})
-	case current != nil && position == current.outer.segmentID && current.outerExchange == nil && r.isOuterExchange(current, exchangeIndex):
+	case current != nil && position == current.outer.segmentID && current.outerExchange == nil && exchangeIndex == current.exchangeIndex:
 		r.pauseOuterCall(current, e)
 	default:
 		deliver()
 	}
-}
-
-// takePause returns the index of the last pause that rank has reached since the previous call, or -1.
-func (r *recorder) takePause(rank *tracedRank) int {
-	reachedIndex := -1
-	for ; rank.pauseIndex < len(r.plan.pauses); rank.pauseIndex++ {
-		if pause := r.plan.pauses[rank.pauseIndex]; pause.Rank == rank.index {
-			if pause.ReturnCount > rank.returnCount || pause.MarkCount > rank.markCount {
-				break
-			}
-			reachedIndex = rank.pauseIndex
-		}
-	}
-	return reachedIndex
 }
 
 // activeRace is the progress of a race of the plan.
@@ -157,14 +134,6 @@ type activeRace struct {
 
 func (a *activeRace) isOuterPaused() bool {
 	return a.outerExchange != nil && a.outerExchange.pendingCount <= a.heldCount
-}
-
-// isOuterExchange reports whether current holds the exchange with that index in its outer segment.
-func (r *recorder) isOuterExchange(current *activeRace, exchangeIndex int) bool {
-	if current.readCount > 0 {
-		return r.profile.readCounts[current.outer.segmentID] == current.readCount
-	}
-	return exchangeIndex == current.exchangeIndex
 }
 
 func (r *recorder) pauseOuterCall(current *activeRace, e *exchange) {
@@ -183,6 +152,6 @@ func (r *recorder) pauseOuterCall(current *activeRace, e *exchange) {
 	}
 	r.holds = append(r.holds, &hold{
 		awaitedRank: innerRank, priority: outerPriority, deliver: deliver,
-		condition: func() bool { return !current.isExtended && innerRank.hasLeftSegment(current.inner) },
+		condition: func() bool { return innerRank.hasLeftSegment(current.inner) },
 	})
 }

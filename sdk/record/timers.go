@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -63,6 +64,8 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	}
 	r.timers = slices.Insert(r.timers, index, timer)
 }
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 type serverPath struct {
 	server int
@@ -127,7 +130,7 @@ func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 	if probed == nil || probed.lastNewGeneration <= finalGenerationCount {
 		return err
 	}
-	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, s.isNotRedundant)
+	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, nil)
 }
 
 // addWaitExecutions fires the timers during each later wait of a request, and lets requests precede the start of a concurrent sync.
@@ -140,7 +143,7 @@ func (s *executionSet) addWaitExecutions(ctx context.Context) (err error) {
 		plans = append(plans, plan{reversesServerWaits: true, delaysSyncStarts: true})
 	}
 	for index := 0; err == nil && index < len(plans) && !s.job.RunsOnce; index++ {
-		err = s.addExecution(ctx, plans[index], s.isNotRedundant)
+		err = s.addExecution(ctx, plans[index], nil)
 	}
 	return err
 }

@@ -38,9 +38,6 @@ type tracedRank struct {
 	// refusedCall is the last call if it has failed, or zero. refusedSegmentIndex is the segmentIndex after it.
 	refusedCall         callAttempt
 	refusedSegmentIndex int
-	// returnCount counts the successful calls, and pauseIndex is the first element of plan.pauses that may still hold the rank.
-	returnCount, pauseIndex int
-	markCount               int
 
 	next   func() (struct{}, bool)
 	stop   func()
@@ -172,7 +169,6 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	details.End = r.addEvent(trace.Event{Op: trace.CallEnd, Process: t.process, Call: index})
 	r.trace.Calls[index] = details
 	if isSuccessful {
-		t.returnCount++
 		r.creations.countCall(&details)
 	} else {
 		r.failedCalls[index] = true
@@ -198,7 +194,7 @@ func (t *tracedRank) Mark(label string) {
 		_ = t.recorder.stepper.beginStep(t, false) // The next Exchange returns errStopped as well.
 	}
 	t.recorder.addEvent(trace.Event{Op: trace.Mark, Process: t.process, Call: t.getCurrentCall(), Name: label})
-	if t.markCount++; !t.recorder.isSetup {
+	if !t.recorder.isSetup {
 		t.recorder.profile.markedPhases[t.phase] = true
 	}
 	// Returning to the recorder lets it enforce its limits on a loop that only marks.

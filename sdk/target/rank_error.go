@@ -10,7 +10,7 @@ import (
 )
 
 // unrecordedScheduleReason makes the last states of an execution unexplorable, in place of those of trace.Execution.Errors.
-const unrecordedScheduleReason = "another schedule could not be recorded"
+const unrecordedScheduleReason = "other schedules or placements have no verdict"
 
 // addRankErrorPhases returns program with phases that keep a workload from passing if one of its schedules ends with an error.
 func addRankErrorPhases(program task.Program, t *Trace) task.Program {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"os"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/internal/class/selection"
+	"lakemoor.example/crashcut/internal/contract/judge"
 	"lakemoor.example/crashcut/internal/job/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -20,8 +23,8 @@ const (
 	deferredSize = 24_000
 	// sizeLimit is the record.Stage.SizeLimit that server processes reach in about a quarter of a second.
 	sizeLimit = 10_000
-	// recordingWork is the explore.Work per unit of measureSize that each part of an exploration, and its join, would repeat.
-	recordingWork = 20_000
+	// recordingFactor is the work of a unit of the selection, relative to that of the first execution, which it records again.
+	recordingFactor = 5
 )
 
 // measureSize returns the number of events and written pages.
@@ -35,42 +38,43 @@ func measureSize(recorded *Trace) int {
 	return len(recorded.Events) + byteCount/trace.PageSize
 }
 
-func getWorkBudget(first *Trace) explore.Work {
-	return explore.DefaultWorkBudget + recordingWork*explore.Work(measureSize(first))
-}
-
-func (d Definition) getOracle() selection.Oracle {
-	buildProgram := func(t trace.Indexed) (task.Program, error) {
-		contract, err := d.selectContract(t.Workload.Contract)
-		if err != nil {
-			return task.Program{}, err
-		}
-		return d.BuildProgram(t, contract)
-	}
-	return selection.Oracle{BuildProgram: buildProgram, BuildClientPhases: d.BuildClientPhases, SearchRestarts: d.newRestartSearch()}
-}
-
-// newRestartSearch returns a selection.Oracle.SearchRestarts whose calls skip the representatives that they have in common.
-func (d Definition) newRestartSearch() func(*persistence.Graph, task.Program) ([]string, int64, error) {
-	features := lifecycle.Features{}
-	return func(g *persistence.Graph, program task.Program) (causes []string, runCount int64, err error) {
-		d.declareSystem(g.Trace)
-		request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}
-		searched, err := lifecycle.NewRunner(g, program).Search(request, features)
-		for _, found := range searched.Findings {
-			causes = append(causes, found.CauseID)
-		}
-		for _, limit := range searched.Limits {
-			causes = append(causes, limit.Error())
-		}
-		return causes, searched.RunCount, err
+func (d Definition) getOracle() judge.Oracle {
+	features := lifecycle.Features{} // The executions skip the representatives that they have in common.
+	return judge.Oracle{
+		BuildProgram: func(t trace.Indexed) (task.Program, error) {
+			contract, err := d.selectContract(t.Workload.Contract)
+			if err != nil {
+				return task.Program{}, err
+			}
+			return d.BuildProgram(t, contract)
+		},
+		BuildClientPhases: func(t trace.Indexed, files fsview.FileSystem) ([]task.Phase, bool) {
+			return d.BuildClientPhases(t, files, "")
+		},
+		VerifyGuarantees: d.VerifyGuarantees,
+		SearchScenarios: func(g *persistence.Graph, program task.Program) ([]report.Finding, []task.LimitError, error) {
+			d.declareSystem(g.Trace)
+			request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}
+			searched, err := lifecycle.NewRunner(g, program).Search(request, features)
+			return searched.Findings, searched.Limits, err
+		},
+		SearchSecondCrashes: func(g *persistence.Graph, program task.Program) ([]report.Finding, error) {
+			return lifecycle.NewRunner(g, program).SearchSecondCrashes(max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))
+		},
 	}
 }
 
 // NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.
-func (d Definition) NewSelector(first *Trace) record.Selector {
-	first.System.Guarantees = d.VerifyGuarantees(first)
-	return selection.New(d.getOracle(), first, getWorkBudget(first))
+func (d Definition) NewSelector(first *Trace) record.Selector { return d.newSelector(first, 0) }
+
+// newSelector returns a selector that defers its rest after about unitWork beyond its recordings, unless that is 0.
+func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Selector {
+	d.declareSystem(first)
+	selector := judge.NewSelector(d.getOracle(), first)
+	if unitWork > 0 {
+		selector.WorkBudget = unitWork + recordingFactor*judge.MeasureRecording(first)
+	}
+	return selector
 }
 
 // NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has started
@@ -95,40 +99,64 @@ func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Co
 	return record.WithStage(ctx, stage)
 }
 
-// newCheapSelector is NewSelector, but returns nil where that would take long.
+// newCheapSelector is NewSelector, but defers a selection that would take long.
 func (d Definition) newCheapSelector(first *Trace) record.Selector {
-	if measureSize(first) < deferredSize {
-		first.System.Guarantees = d.VerifyGuarantees(first)
-		if exploration := selection.NewExploration(d.getOracle(), first); exploration.ExplorePart(nil, getWorkBudget(first)) {
-			return exploration.NewSelector()
-		}
+	if measureSize(first) >= deferredSize {
+		return nil
 	}
-	return nil
+	return d.newSelector(first, explore.DefaultWorkBudget)
 }
 
-func (s *service) SelectExecutions(request protocol.SelectionRequest) (result protocol.SelectionResult, err error) {
+// resumeSelection gives selector the progress, the part and the outcomes of request.
+func resumeSelection(selector *judge.Selector, request protocol.SelectionRequest) error {
+	if len(request.Progress) == 0 {
+		return nil
+	}
+	selector.Progress, selector.Range = judge.Progress{}, judge.Range(request.Part)
+	for _, encoded := range request.Outcomes {
+		var outcomes []judge.Outcome
+		if err := codec.Unmarshal(encoded, &outcomes); err != nil {
+			return err
+		}
+		selector.Outcomes = append(selector.Outcomes, outcomes...)
+	}
+	return codec.Unmarshal(request.Progress, &selector.Progress)
+}
+
+func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
 	if s.definition.RecordWorkload == nil {
-		return result, errCannotRecord
+		return protocol.SelectionResult{}, errCannotRecord
 	}
 	heap.PreferCollections()
-	var exploration *selection.Exploration
+	return s.continueSelection(request, 2*explore.DefaultWorkBudget)
+}
+
+func (s *service) continueSelection(request protocol.SelectionRequest, unitWork explore.Work) (result protocol.SelectionResult, err error) {
+	var selector *judge.Selector
+	var decodingErr error
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
-		first.System.Guarantees = s.definition.VerifyGuarantees(first)
-		if exploration = selection.NewExploration(s.definition.getOracle(), first); len(request.Explorations) > 0 {
-			exploration.ImportClasses(request.Explorations)
-		} else if !exploration.ExplorePart(request.Part, getWorkBudget(first)) || request.Part != nil {
+		selector = s.definition.newSelector(first, unitWork)
+		if decodingErr = resumeSelection(selector, request); decodingErr != nil {
 			return nil
 		}
-		return exploration.NewSelector()
+		return selector
 	}})
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	switch {
-	case exploration == nil && err != nil && !record.IsLateError(err):
+	case decodingErr != nil:
+		return result, decodingErr
+	case selector == nil && err != nil && !record.IsLateError(err):
 		return protocol.SelectionResult{ExecutionCount: 1, FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
-	case exploration == nil || err != nil:
+	case selector == nil || err != nil:
 		return protocol.SelectionResult{ExecutionCount: 1}, err
+	case request.Part != protocol.SelectionPart{}:
+		return protocol.SelectionResult{Outcomes: codec.MustMarshal(selector.Outcomes)}, nil
 	case executions[0].Execution.IsDeferred():
-		return protocol.SelectionResult{Exploration: exploration.ExportClasses()}, nil
+		for _, part := range selector.DivideQueue() {
+			result.Parts = append(result.Parts, protocol.SelectionPart(part))
+		}
+		result.Progress = codec.MustMarshal(selector.Progress)
+		return result, nil
 	case len(executions) > 1:
 		err = s.writeTrace(request.OutputPath, executions...)
 	}

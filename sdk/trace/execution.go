@@ -13,7 +13,7 @@ type Execution struct {
 	Description string
 	Races       []Race
 
-	// Errors holds the errors of other schedules that could not be recorded.
+	// Errors says why other schedules or placements have no verdict.
 	Errors []string
 	// UntriedRaceCount, in the first execution, counts the kinds of races that the limit on executions has left out.
 	UntriedRaceCount int
@@ -29,6 +29,9 @@ type ScheduleCoverage struct {
 
 // ScheduleBound is the ScheduleCoverage.Kind that makes a passing job BOUNDED. Text states the bound.
 const ScheduleBound = "schedule_bound"
+
+// TestedSchedules is the Text of ScheduleBound for a program that no contract graph evaluates.
+const TestedSchedules = "in the tested schedules"
 
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
@@ -69,8 +72,8 @@ func (e Execution) hasOnlyCoverage(kind string) bool {
 // RankErrorOffset is the Offset that tells the Mark of an error from those of a program.
 const RankErrorOffset = -1
 
-// IsRankError reports whether e is the end of a rank that has returned an error, which only a further execution
-// can have. Data is then the error's text, Name the failed call and Site its line, if a call failed.
+// IsRankError reports whether e is the end of a rank that has returned an error.
+// Data is then the error's text, Name the failed call and Site its line, if a call failed.
 func (e *Event) IsRankError() bool { return e.Op == Mark && e.Offset == RankErrorOffset }
 
 // Race is a pair of conflicting calls whose order the recorder has chosen.

@@ -116,10 +116,7 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	for index, endpoint := range endpoints {
 		servers[index] = endpoint.Server
 	}
-	placement := stripefs.GetPlacement()
-	placement.IncludesUnchangedDirectories = job.Placement.IncludesUnchangedDirectories
-	placement.JoinsUnchangedDirectories = job.Placement.JoinsUnchangedDirectories
-	job.Seed, job.Placement, job.Workload = source.Seed, placement, source
+	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
 	return record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
 }

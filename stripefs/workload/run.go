@@ -48,10 +48,6 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		},
 		Run:       func(rank record.Rank) error { return s.runRank(ctx, rank, state) },
 		RankCount: s.RankCount, DescribeRequest: stripefs.DescribeRequest,
-		Placement: record.Placement{
-			IncludesUnchangedDirectories: s.GetFunction(RestartName) != nil,
-			JoinsUnchangedDirectories:    s.MayUseName(RestartName, "rename", "mkdir"),
-		},
 	}
 }
 

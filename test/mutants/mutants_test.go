@@ -152,5 +152,9 @@ func TestStripefsDoesNotHideAMissingDirectorySync(t *testing.T) {
 	if ordering := formatOrdering(finding.Orderings[0]); finding.Layer != "application" || ordering != "durability rename/rename mark" {
 		t.Errorf("layer %s and ordering %q, expected the application's rename to be lost", finding.Layer, ordering)
 	}
-	runCheck(t, exitPassed, "--target", buildMutant(t, "every-fsync-flushes-names"), workload)
+	// No declared guarantee says that this build hides the failure.
+	hidden := runCheck(t, exitUnknown, "--target", buildMutant(t, "every-fsync-flushes-names"), workload)[0]
+	if len(hidden.Unexplorable) != 1 || !strings.Contains(hidden.Unexplorable[0].Source, finding.Message) {
+		t.Errorf("the unexplorable states are %+v, expected one with %q", hidden.Unexplorable, finding.Message)
+	}
 }

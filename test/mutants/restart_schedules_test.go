@@ -91,7 +91,7 @@ def check(io):
 	})
 	t.Run("one per rank of 16", func(t *testing.T) {
 		path := writeWorkload(t, strings.Replace(fmt.Sprintf(source, 16, "make_directories(io)"), "range(6)", "range(ranks)", 1))
-		expectFalsePass(t, "over 15 directories that are numbered by rank move together", path)
+		requireOneFinding(t, "--skip-fix-tests", path)
 	})
 }
 

@@ -5,9 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // unorderedSyncScript overwrites a file in which only two inner sectors change. No barrier orders the fsync after the write, but it
@@ -75,39 +73,6 @@ func TestSelectorOmitsNoExecution(t *testing.T) {
 		executions := recordScript(t, source+"def restart(io):\n    "+call+"\n", workload.Options{NewSelector: newSelector})
 		if len(executions) != allCount || allCount == 1 {
 			t.Errorf("a restart with %s retains %d of %d executions, expected all", call, len(executions), allCount)
-		}
-	}
-}
-
-func TestGraphHasConflictsIfUnorderedCallsDoNotCommute(t *testing.T) {
-	t.Parallel()
-	const script = `
-ranks = 2
-def setup(io):
-    io.mkdir("/d")
-    for path in ["/a", "/b", "/d/c"]:
-        io.write(io.create(path), 0, "old")
-def run(io, rank):
-    a = io.open("/a")
-    io.barrier()
-    if rank == 0: %s
-    %s
-    if rank == 1: %s
-`
-	for _, calls := range [][2]string{
-		{`io.rename("/a", "/x")`, `io.rename("/b", "/x")`},
-		{`io.rename("/a", "/b")`, `io.open("/b")`},
-		{`io.create("/x")`, `io.create("/x")`},
-		{`io.write(a, 0, "new")`, `io.write(a, 2, "n")`},
-		{`io.write(a, 0, "new")`, `io.truncate(a, 8192)`},
-		{`io.open("/d/c")`, `[io.open("/b") for _ in range(9)]; io.rename("/d", "/e")`},
-		{`io.write(a, 0, "new")`, `[io.open("/b") for _ in range(9)]; io.unlink("/a")`},
-	} {
-		for separator, expected := range map[string]bool{"pass": true, "io.barrier()": false} {
-			executions := recordScript(t, fmt.Sprintf(script, calls[0], separator, calls[1]), workload.Options{ExecutionLimit: 1})
-			if g := testutil.RequireValue(graph.Build(executions[0], nil))(t); g.HasConflicts() != expected {
-				t.Errorf("%q around %s: HasConflicts is %v, expected %v", calls, separator, g.HasConflicts(), expected)
-			}
 		}
 	}
 }

@@ -20,8 +20,8 @@ def check(io):
         if io.reached(str(rank)):
             io.expect("/%d" % rank, 0, "data")
 `
-	first := recordScript(t, source, workload.Options{ExecutionLimit: 1})[0]
-	if schedule, isFound := newSelector(first).DictateSchedule(); isFound {
-		t.Errorf("%s dictates a schedule, expected none", schedule.Assertion)
+	executions := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
+	if count := countCoverage(executions[0], "refuted_failures"); len(executions) > 1 || count > 0 {
+		t.Errorf("%d executions and %d refutations, expected a contract graph without a failure", len(executions), count)
 	}
 }

@@ -48,8 +48,6 @@ type call struct {
 	// writeTimes has the time of the last disk write of a write, by server.
 	writeTimes map[int32]int32
 
-	// pause holds the rank before the first request of the call.
-	pause       trace.Pause
 	hasChildren bool
 	changes     []*change
 	// group is that of changes. forcedGroups are the changes that persist before the call returns.
@@ -93,16 +91,15 @@ func locateCalls(recorded *trace.Trace) []call {
 			calls[described.Parent].hasChildren = true
 		}
 	}
-	phases, pauses := make([]int, len(recorded.Processes)), make([]trace.Pause, len(recorded.Processes))
+	phases := make([]int, len(recorded.Processes))
 	for time := range int32(len(recorded.Events)) {
 		event := &recorded.Events[time]
-		if advancePause(&pauses[event.Process], event.Op); event.Call == trace.None {
+		if event.Call == trace.None {
 			continue
 		}
 		switch c := &calls[event.Call]; {
 		case event.Op == trace.CallBegin:
-			c.pause = pauses[event.Process]
-			if c.phase, c.pause.Rank = phases[event.Process], int(c.Rank); c.Name == "barrier" {
+			if c.phase = phases[event.Process]; c.Name == "barrier" {
 				phases[event.Process]++
 			}
 		case int(event.Process) < len(recorded.Servers) && time < c.End:

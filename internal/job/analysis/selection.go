@@ -9,7 +9,6 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -20,8 +19,8 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// selectionKind runs beside the recording or the exploration of a first execution. It explores the relaxed graph, with
-// children and a join of the same kind if that is costly, and then records and starts the further executions.
+// selectionKind runs beside the recording or the exploration of a first execution. It searches the other schedules, and then
+// records and starts the further executions. A costly search proceeds in rounds of children and a join of the same kind.
 const selectionKind job.Kind[selectionArguments] = "selection"
 
 type selectionArguments struct {
@@ -29,16 +28,17 @@ type selectionArguments struct {
 	Trace digest.Hash
 	// Insertions change the script.
 	Insertions repair.Change
-	// PartPath is empty unless the unit explores a part. It has the index of that in the unit's blob, after those of its ancestors.
-	PartPath []int
+	// Part is that of protocol.SelectionRequest.
+	Part protocol.SelectionPart
 	// TestsOnlyApplication is that of trace.Workload.
 	TestsOnlyApplication bool
 }
 
-// relaxedOutput is the blob that a unit of selectionKind passes to the join.
-type relaxedOutput struct {
-	PartPath    []int
-	Exploration explore.ExportedResult
+// selectionOutput is the blob that a unit of selectionKind passes to its children and to the join. Data is the
+// protocol.SelectionResult.Outcomes of Part, or its Progress if Part is zero.
+type selectionOutput struct {
+	Part protocol.SelectionPart
+	Data []byte
 }
 
 // listDeferredUnits returns the first units of a trace whose only execution is deferred.
@@ -83,8 +83,10 @@ func executeSelectionUnit(
 		return result, nil
 	case err != nil:
 		return result, err
+	case len(selected.Progress)+len(selected.Outcomes) > 0:
+		return arguments.scheduleParts(ctx, environment, selected)
 	case selected.ExecutionCount == 0:
-		return arguments.scheduleParts(ctx, environment, selected.Exploration)
+		return job.Result{Error: "the target divides its search of schedules as an earlier release did; build it with this one"}, nil
 	}
 	result.Summary.AddCoverage(finding.ListScheduleCoverage(selected.FirstExecution)...)
 	result.Summary.DeferredError = selected.FirstError // Its recording on server processes normally reports it.
@@ -99,11 +101,11 @@ func executeSelectionUnit(
 	return result, err
 }
 
-// readRequest returns a request with the part or the explorations in blobs.
+// readRequest returns a request with the progress and the outcomes in blobs.
 func (a selectionArguments) readRequest(
 	ctx context.Context, environment job.Environment, blobs []digest.Hash,
 ) (protocol.SelectionRequest, error) {
-	request, outputs := protocol.SelectionRequest{}, make([]relaxedOutput, len(blobs))
+	request, outputs := protocol.SelectionRequest{Part: a.Part}, make([]selectionOutput, len(blobs))
 	for index, hash := range blobs {
 		data, err := job.ReadBlob(ctx, environment, hash)
 		if err == nil {
@@ -113,31 +115,29 @@ func (a selectionArguments) readRequest(
 			return request, err
 		}
 	}
-	if len(a.PartPath) > 0 {
-		request.Part = &outputs[0].Exploration.Parts[a.PartPath[len(a.PartPath)-1]]
-		return request, nil
-	}
-	slices.SortFunc(outputs, func(first, second relaxedOutput) int { return slices.Compare(first.PartPath, second.PartPath) })
+	slices.SortFunc(outputs, func(first, second selectionOutput) int { return first.Part.End - second.Part.End })
 	for _, output := range outputs {
-		output.Exploration.Parts = nil
-		request.Explorations = append(request.Explorations, output.Exploration)
+		if output.Part.End == 0 {
+			request.Progress = output.Data
+		} else {
+			request.Outcomes = append(request.Outcomes, output.Data)
+		}
 	}
 	return request, nil
 }
 
-// scheduleParts returns the result that outputs exploration, and has a child for each of its parts.
+// scheduleParts returns the result that outputs an unfinished selection, with a child for each of its parts.
 func (a selectionArguments) scheduleParts(
-	ctx context.Context, environment job.Environment, exploration explore.ExportedResult,
+	ctx context.Context, environment job.Environment, selected protocol.SelectionResult,
 ) (job.Result, error) {
-	hash, err := environment.PutBlob(ctx, codec.MustMarshal(relaxedOutput{a.PartPath, exploration}))
+	output := selectionOutput{a.Part, slices.Concat(selected.Progress, selected.Outcomes)}
+	hash, err := environment.PutBlob(ctx, codec.MustMarshal(output))
 	result := job.Result{Outputs: []digest.Hash{hash}}
-	if len(a.PartPath) == 0 {
+	if len(selected.Parts) > 0 {
 		result.Join = new(selectionKind.NewUnit(a, a.Trace))
 	}
-	for index := range exploration.Parts {
-		child := a
-		child.PartPath = append(slices.Clip(a.PartPath), index)
-		result.Children = append(result.Children, selectionKind.NewUnit(child, a.Trace, hash))
+	for _, a.Part = range selected.Parts {
+		result.Children = append(result.Children, selectionKind.NewUnit(a, a.Trace, hash))
 	}
 	return result, err
 }

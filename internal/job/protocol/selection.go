@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/sdk/trace"
-)
+import "lakemoor.example/crashcut/sdk/trace"
 
 // DeferralVariable is set in the environment of a record command that a job starts. With MayDefer, the target leaves a costly
 // selection to SelectExecutions, and a large first execution to another command with MustDefer.
@@ -17,15 +14,23 @@ const (
 type SelectionRequest struct {
 	// OutputPath receives all executions, unless the first stays the only one.
 	RecordRequest
-	// Part, unless nil, asks only for that part of the exploration of the relaxed graph.
-	Part *explore.Part
-	// Explorations is empty, or has the result of that exploration and of all its parts.
-	Explorations []explore.ExportedResult
+	// Progress is empty at the start, and otherwise that of the previous SelectionResult.
+	Progress []byte
+	// Part, unless zero, is one of the Parts of that result, and asks only for its Outcomes.
+	Part SelectionPart
+	// Outcomes has those of all these parts, in their order.
+	Outcomes [][]byte
 }
 
-// SelectionResult has an Exploration, unless the recording is complete.
+// SelectionPart is a range of the pending work in SelectionResult.Progress.
+type SelectionPart struct{ Start, End int }
+
+// SelectionResult is the result of a part, the progress of an unfinished selection, or a complete recording.
+// Only the target decodes Outcomes and Progress.
 type SelectionResult struct {
-	Exploration explore.ExportedResult
+	Outcomes []byte
+	Progress []byte
+	Parts    []SelectionPart
 	// ExecutionCount is 0 unless the recording is complete. FirstExecution then has the coverage that a deferred one lacks.
 	ExecutionCount int
 	FirstExecution trace.Execution

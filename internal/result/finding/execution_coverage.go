@@ -26,7 +26,7 @@ func ListScheduleCoverage(execution trace.Execution) (entries []report.CoverageE
 		entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
 	}
 	if messages := execution.Errors; len(messages) > 0 {
-		const text = "other schedules could not be recorded, and were not evaluated"
+		const text = "other schedules or placements have no verdict"
 		entries = append(entries, report.CoverageEntry{Kind: scheduleErrors, Text: text, Items: slices.Sorted(slices.Values(messages))})
 	}
 	return entries

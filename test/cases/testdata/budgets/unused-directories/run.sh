@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A correct restart that removes one temporary file must pass, although setup makes 260 directories that nothing uses.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT

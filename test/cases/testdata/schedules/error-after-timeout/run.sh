@@ -1,6 +1,5 @@
 #!/bin/bash
 # A commit after an ignored timeout must not pass because a later call fails. Status 1: the bug shows.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 # check_script COMMIT_STATEMENTS

@@ -1,6 +1,5 @@
 #!/bin/bash
 # The race must be in step 3 and not in step 2.
-# known-bug
 cd "$(dirname "$0")" || exit 2
 crashcut check --quiet --parallelism 2 --skip-fix-tests workload.star
 case $? in

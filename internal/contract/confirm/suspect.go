@@ -1,0 +1,63 @@
+package confirm
+
+import (
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// solverStepBudget limits each search for a failing crash.
+const solverStepBudget = 1 << 20
+
+// Assertion identifies a condition of an oracle, whichever rank or file breaks it.
+type Assertion struct {
+	Layer          task.Layer
+	Damage, Source string
+	IsSecondCrash  bool
+}
+
+// GetAssertion returns the assertion that failure breaks after one crash.
+func GetAssertion(failure task.Failure) Assertion {
+	assertion := Assertion{Layer: failure.Layer, Damage: failure.Damage}
+	if failure.Layer == task.Application {
+		assertion.Source, _, _ = strings.Cut(failure.Message, ": ")
+	}
+	return assertion
+}
+
+// Suspect is an assertion that may fail on the union of Guards.
+type Suspect struct {
+	Assertion
+	// Message is that of one of its failures.
+	Message string
+	Guards  []guard.Guard
+	// ListRestartChanges, for a second crash, returns what a cube requires of the restart, in order.
+	ListRestartChanges func(guard.Cube) []secondcrash.Change
+}
+
+// GroupLeaves returns a suspect for each assertion, and the distinct limits, that some crash may reach in leaves.
+func GroupLeaves(table *guard.Table, leaves []explore.Leaf) (suspects []Suspect, limits []task.LimitError) {
+	solver := table.NewSolver()
+	isReachable := func(leaf explore.Leaf) bool {
+		return solver.Solve(leaf.Guard, solverStepBudget, nil) != guard.Unsatisfiable
+	}
+	for _, leaf := range leaves {
+		if leaf.Failure == nil {
+			if !slices.Contains(limits, *leaf.Limit) && isReachable(leaf) {
+				limits = append(limits, *leaf.Limit)
+			}
+			continue
+		}
+		assertion := GetAssertion(*leaf.Failure)
+		if index := slices.IndexFunc(suspects, func(known Suspect) bool { return known.Assertion == assertion }); index >= 0 {
+			suspects[index].Guards = append(suspects[index].Guards, leaf.Guard)
+		} else if isReachable(leaf) {
+			suspects = append(suspects, Suspect{Assertion: assertion, Message: leaf.Failure.Message, Guards: []guard.Guard{leaf.Guard}})
+		}
+	}
+	return suspects, limits
+}

@@ -1,0 +1,209 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// The work of starting the servers, of recording an event or a page, and of a step of the solver.
+	startWork, eventWork, solverStepWork = 1_000_000, 4000, 20
+	// The confirmation of an item gets confirmationWorkPerRun for each run of the run budget, by default about 4 seconds,
+	// and confirmationFactor times the work of its class.
+	confirmationWorkPerRun, confirmationFactor = 120_000, 16
+	// A part of an exploration records its class again, and so gets partFactor times that work.
+	partFactor = 5
+)
+
+// MeasureRecording returns the work of recording an execution.
+func MeasureRecording(recorded *trace.Trace) explore.Work {
+	count := len(recorded.Setup) + len(recorded.Events)
+	for _, events := range [][]trace.Event{recorded.Setup, recorded.Events} {
+		for index := range events {
+			count += len(events[index].Data) / trace.PageSize
+		}
+	}
+	return startWork + eventWork*explore.Work(count)
+}
+
+// evaluation computes the Outcome of one Item.
+type evaluation struct {
+	Outcome
+	ctx      context.Context //nolint:containedctx // An evaluation lasts for one call of evaluateItem.
+	selector *Selector
+	item     Item
+	class    *record.Class
+	// isReplaceable means that the last retained execution is that of retainNewBehavior.
+	isReplaceable bool
+	// graph is the contract graph whose failures are being confirmed. Its solvers' steps beyond chargedStepCount are not
+	// yet in EvaluationWork, which may grow to workLimit.
+	graph            *graph.Graph
+	chargedStepCount int64
+	workLimit        explore.Work
+}
+
+func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error) {
+	class, err := s.recorder.RecordClass(ctx, item.Task)
+	if err != nil {
+		return Outcome{}, err
+	}
+	e := &evaluation{ctx: ctx, selector: s, item: item, class: class}
+	e.Class, e.RecordingWork = class.Result, MeasureRecording(class.Trace)
+	if item.IsKnownClass || !s.Progress.Search.HasClass(class.Result) {
+		s.declareExecution(class.Trace)
+		err = e.evaluateClass()
+	}
+	return e.Outcome, err
+}
+
+// declareExecution makes recorded a further execution of the job. An oracle then accepts that it lacks some marks.
+func (s *Selector) declareExecution(recorded *trace.Trace) {
+	recorded.System, recorded.Execution.Index = s.first.System, 1
+}
+
+func (e *evaluation) evaluateClass() error {
+	options := explore.Options{
+		RunBudget: e.selector.getRunBudget(), Part: e.item.Part, Ranks: e.item.Ranks,
+		WorkBudget: explore.DefaultWorkBudget + partFactor*e.RecordingWork,
+	}
+	if e.item.IsSecondCrash {
+		return e.evaluateSecondCrashes(options)
+	}
+	if e.item.Part == nil {
+		e.retainNewBehavior()
+	}
+	g, err := e.buildGraph()
+	if errors.Is(err, graph.ErrUnsupported) {
+		e.LacksGraph = true
+		return e.evaluateRecording()
+	} else if err != nil {
+		return err
+	}
+	phases, isComplete := e.buildPhases(g)
+	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
+	if err != nil {
+		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
+		return nil
+	}
+	suspects := e.addResult(g, result)
+	if !e.item.IsKnownClass && slices.ContainsFunc(phases, isRestart) {
+		e.addSecondCrashItems(g.Table, suspects)
+	}
+	e.LacksGraph = e.LacksGraph || !isComplete
+	if err = e.resolveSuspects(g, suspects); err == nil && e.item.Part == nil && (e.LacksGraph || e.hasStrongerContract()) {
+		err = e.evaluateRecording()
+	}
+	return err
+}
+
+func (e *evaluation) buildGraph() (*graph.Graph, error) {
+	g, err := graph.Build(e.class.Trace, e.class.Edges)
+	if err == nil {
+		e.EvaluationWork += MeasureRecording(g.Trace) / 2
+	}
+	return g, err
+}
+
+func (e *evaluation) buildPhases(g *graph.Graph) (phases []task.Phase, isComplete bool) {
+	return e.selector.oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem())
+}
+
+// addResult adds the work, the parts and the limits of an exploration of g, and returns its failures.
+func (e *evaluation) addResult(g *graph.Graph, result explore.Result) []confirm.Suspect {
+	e.EvaluationWork += result.Work
+	for index := range result.Parts {
+		part := e.item
+		part.IsKnownClass, part.Part = true, &result.Parts[index]
+		e.Items = append(e.Items, part)
+	}
+	suspects, limits := confirm.GroupLeaves(g.Table, result.Leaves)
+	for _, limit := range limits {
+		if limit.Reason == fsview.NeedsServersReason && !e.item.IsSecondCrash {
+			e.LacksGraph = true
+		} else {
+			e.addLimit(limit)
+		}
+	}
+	return suspects
+}
+
+func (e *evaluation) addLimit(limit task.LimitError) {
+	e.Limits = append(e.Limits, limit.Error())
+}
+
+// hasStrongerContract reports whether the job has a contract under which the program's calls decide whether the file
+// system's layer fails.
+func (e *evaluation) hasStrongerContract() bool { return e.class.Trace.Workload.RetainsAllExecutions }
+
+// evaluateRecording judges the recorded execution of the class.
+func (e *evaluation) evaluateRecording() error {
+	if err := e.exploreFirstExecution(); err != nil {
+		return err
+	}
+	_, err := e.ReproduceFailure(confirm.Plan{})
+	return err
+}
+
+func (e *evaluation) resolveSuspects(g *graph.Graph, suspects []confirm.Suspect) error {
+	if len(suspects) == 0 {
+		return nil
+	}
+	budget := confirmationWorkPerRun*min(e.selector.getRunBudget(), 1<<40) + confirmationFactor*(e.RecordingWork+e.EvaluationWork)
+	if err := e.exploreFirstExecution(); err != nil {
+		return err
+	}
+	confirmer := confirm.NewConfirmer(e.class, g, e.selector.recorder.GetPlacement(), e)
+	e.graph, e.chargedStepCount = g, g.Table.GetSolverStepCount()
+	for _, suspect := range suspects {
+		e.workLimit = e.EvaluationWork + budget
+		isResolved, err := confirmer.ResolveSuspect(suspect)
+		if err != nil {
+			return err
+		}
+		if e.chargeSolverSteps(); !isResolved {
+			e.OpenFailures = append(e.OpenFailures, describeOpenFailure(suspect))
+		}
+	}
+	e.RefutationCount += confirmer.CountRefutations()
+	return nil
+}
+
+func describeOpenFailure(suspect confirm.Suspect) string {
+	crashes := "a crash"
+	if suspect.IsSecondCrash {
+		crashes = "a second crash"
+	}
+	return suspect.Message + ": the contract permits this after " + crashes + ", and it was neither reproduced nor refuted"
+}
+
+func (e *evaluation) chargeSolverSteps() {
+	stepCount := e.graph.Table.GetSolverStepCount()
+	e.EvaluationWork, e.chargedStepCount = e.EvaluationWork+solverStepWork*(stepCount-e.chargedStepCount), stepCount
+}
+
+// ChargeWork implements confirm.Servers.
+func (e *evaluation) ChargeWork(work explore.Work) (isOverBudget bool) {
+	e.chargeSolverSteps()
+	e.EvaluationWork += work
+	return e.EvaluationWork > e.workLimit
+}
+
+// getKnowledge makes the outcome depend on the knowledge of the loop, and returns its own copy.
+func (e *evaluation) getKnowledge() *Knowledge {
+	if known := e.selector.Progress.Knowledge; e.Knowledge == nil {
+		e.BaseVersion = known.getVersion()
+		e.Knowledge = &Knowledge{
+			slices.Clip(known.Causes), slices.Clip(known.Executions), slices.Clip(known.CallSites), slices.Clip(known.ExploredFirst),
+		}
+	}
+	return e.Knowledge
+}

@@ -1,0 +1,192 @@
+// Package judge covers a program in all its schedules and placements. For each class of the schedule search it evaluates the
+// contract graph once, confirms the failures on real servers, and selects the executions that have them.
+//
+// The result is defined by one sequential loop: take the first Item of Progress.Queue, evaluate it, and add its Outcome.
+// An Outcome is a function of its Item and of the known causes, so other processes may evaluate later items in advance.
+// The loop repeats such an evaluation if it has used causes that have changed since. The result therefore does not depend
+// on the division. See journal/confirmation.md.
+package judge
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// The work that each run of the run budget grants. By default, the search ends after about 12 seconds. If it has not
+// covered one preemption by then, it continues until that or for three minutes.
+const searchWorkPerRun, requiredWorkPerRun = 360_000, 6_000_000
+
+// Item is the evaluation of one schedule, or a part of that.
+type Item struct {
+	Task schedule.Task
+	// IsKnownClass means that the search already has the result of Task.
+	IsKnownClass bool
+	// IsSecondCrash selects the pairs of crashes, for Ranks or else for all ranks.
+	IsSecondCrash bool
+	Ranks         []int
+	// PassingCrashes is the domain of secondcrash.EvaluateContract.
+	PassingCrashes guard.Exported
+	// Part is that of explore.Options.
+	Part *explore.Part
+}
+
+// Execution identifies an execution that the job retains.
+type Execution struct {
+	Task schedule.Task
+	Plan confirm.Plan
+}
+
+// Knowledge is what the retained executions are known to show. It only grows.
+type Knowledge struct {
+	Causes     []confirm.Cause
+	Executions []Execution
+	// CallSites are those of Executions that the first execution lacks.
+	CallSites []confirm.CallSite
+	// ExploredFirst lists the values of Item.IsSecondCrash for which Causes has those of the first execution.
+	ExploredFirst []bool
+}
+
+func (k Knowledge) getVersion() int { return len(k.Causes) + len(k.Executions) + len(k.ExploredFirst) }
+
+// Outcome is the result of an Item.
+type Outcome struct {
+	Class schedule.Result
+	// Knowledge is nil unless the class has a failure. It then extends the knowledge whose version was BaseVersion.
+	Knowledge   *Knowledge
+	BaseVersion int
+	// Items are the rest of the evaluation.
+	Items []Item
+	// Limits describe what was not evaluated, and OpenFailures what was neither confirmed nor refuted.
+	Limits, OpenFailures []string
+	// LacksGraph means that some of the oracle has run only on the recorded execution of the class.
+	LacksGraph                    bool
+	RefutationCount               int
+	RecordingWork, EvaluationWork explore.Work
+}
+
+// OpenItem is an Item with Outcome.OpenFailures at a version of the knowledge.
+type OpenItem struct {
+	Item     Item
+	Failures []string
+	Version  int
+}
+
+// Progress is the state of the loop. Its encoding passes between the work units of one job.
+type Progress struct {
+	// Guarantees are the declared ones that the first execution keeps.
+	Guarantees trace.Guarantees
+	Search     *schedule.Search
+	Queue      []Item
+	Knowledge  Knowledge
+	OpenItems  []OpenItem
+	Limits     []string
+
+	LacksGraph, IsSampling                 bool
+	ItemCount, ClassCount, RefutationCount int
+	Work                                   explore.Work
+}
+
+// addOutcome removes the first item of the queue, unless outcome is outdated.
+func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
+	item := p.Queue[0]
+	if outcome.Knowledge != nil && outcome.BaseVersion != p.Knowledge.getVersion() {
+		return false
+	}
+	p.Queue, p.ItemCount, p.Work = p.Queue[1:], p.ItemCount+1, p.Work+outcome.RecordingWork
+	if !item.IsKnownClass {
+		if !p.Search.AddResult(outcome.Class) {
+			return true
+		}
+		p.ClassCount++
+	}
+	if outcome.Knowledge != nil {
+		p.Knowledge = *outcome.Knowledge
+	}
+	if item.IsKnownClass = true; len(outcome.OpenFailures) > 0 {
+		p.OpenItems = append(p.OpenItems, OpenItem{item, outcome.OpenFailures, p.Knowledge.getVersion()})
+	}
+	for _, added := range outcome.Items {
+		// Each group of ranks that turns out to depend on another asks for the evaluation of all ranks.
+		if item.Ranks == nil || !slices.ContainsFunc(p.Queue, func(queued Item) bool { return reflect.DeepEqual(queued, added) }) {
+			p.Queue = append(p.Queue, added)
+		}
+	}
+	p.Limits = listDistinct(append(p.Limits, outcome.Limits...))
+	p.LacksGraph, p.Work = p.LacksGraph || outcome.LacksGraph, p.Work+outcome.EvaluationWork
+	p.RefutationCount += outcome.RefutationCount
+	return true
+}
+
+func listDistinct(messages []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(messages)))
+}
+
+// refillQueue leaves the empty queue empty if the loop has ended.
+func (p *Progress) refillQueue(runBudget int64) {
+	// A job with a finding has its verdict without that bound.
+	hasRequiredBound := p.Search.GetBound().PreemptionCount >= 1 || len(p.Knowledge.Causes) > 0
+	if hasRequiredBound && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
+		p.IsSampling = true
+		p.Search.BeginSampling()
+	}
+	if p.Work/requiredWorkPerRun > runBudget {
+		return
+	}
+	if !hasRequiredBound || p.Work/searchWorkPerRun <= runBudget {
+		for _, task := range p.Search.TakeTasks() {
+			p.Queue = append(p.Queue, Item{Task: task})
+		}
+	}
+	if len(p.Queue) > 0 {
+		return
+	}
+	p.OpenItems = slices.DeleteFunc(p.OpenItems, func(open OpenItem) bool {
+		mayBeCovered := open.Version != p.Knowledge.getVersion()
+		if mayBeCovered {
+			p.Queue = append(p.Queue, open.Item)
+		}
+		return mayBeCovered
+	})
+}
+
+// listErrors returns what keeps the job from passing, once the loop has ended.
+func (p *Progress) listErrors() []string {
+	messages := slices.Clone(p.Limits)
+	for _, open := range p.OpenItems {
+		messages = append(messages, open.Failures...)
+	}
+	if bound := p.Search.GetBound(); !bound.IsComplete && bound.PreemptionCount < 1 {
+		messages = append(messages, "the schedules with one preemption exceeded the run budget")
+	}
+	return listDistinct(messages)
+}
+
+// describeCoverage returns what the loop has covered, once it has ended.
+func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
+	entries := []trace.ScheduleCoverage{{Kind: "schedule_classes", Text: "classes of schedules that were evaluated", Count: p.ClassCount}}
+	if p.RefutationCount > 0 {
+		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
+		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})
+	}
+	bound := p.Search.GetBound()
+	switch {
+	case p.LacksGraph:
+		entries = append(entries, trace.ScheduleCoverage{Kind: trace.ScheduleBound, Text: trace.TestedSchedules})
+	case !bound.IsComplete && bound.PreemptionCount == 1:
+		entries = append(entries, trace.ScheduleCoverage{Kind: trace.ScheduleBound, Text: "up to 1 preemption"})
+	case !bound.IsComplete && bound.PreemptionCount > 1:
+		text := fmt.Sprintf("up to %d preemptions", bound.PreemptionCount)
+		entries = append(entries, trace.ScheduleCoverage{Kind: trace.ScheduleBound, Text: text})
+	}
+	if !bound.IsComplete || len(p.listErrors()) > 0 {
+		entries = append(entries, trace.ScheduleCoverage{Kind: trace.SelectionLimit, Text: "a higher --run-budget searches more schedules"})
+	}
+	return entries
+}

@@ -1,0 +1,145 @@
+package judge
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+const (
+	// executionRunBudget and executionWorkLimit end the exploration of a recorded execution.
+	executionRunBudget, executionWorkLimit = explore.DefaultRunBudget / 4, 16 * explore.DefaultWorkBudget
+	// secondCrashFactor is the work of Oracle.SearchSecondCrashes, relative to that of the recording.
+	secondCrashFactor = 20
+)
+
+func isClientLayer(layer task.Layer) bool { return layer.GetIndex() > task.Filesystem.GetIndex() }
+
+func (o Oracle) openExecution(recorded *trace.Trace) (*persistence.Graph, task.Program, error) {
+	g, err := persistence.Build(recorded)
+	if err != nil {
+		return nil, task.Program{}, err
+	}
+	program, err := o.BuildProgram(trace.Indexed{Trace: g.Trace, Order: g.Order})
+	return g, program, err
+}
+
+// ListCauses implements confirm.Servers.
+func (e *evaluation) ListCauses() []confirm.Cause { return e.getKnowledge().Causes }
+
+// ReproduceFailure implements confirm.Servers.
+func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err error) {
+	recorded, err := confirm.RecordPlan(e.ctx, e.selector.recorder, e.class, plan)
+	if err != nil {
+		return false, err
+	}
+	e.selector.declareExecution(recorded)
+	e.EvaluationWork += MeasureRecording(recorded)
+	known := e.getKnowledge()
+	causeCount := len(known.Causes)
+	if err := e.addCauses(recorded); err != nil || len(known.Causes) == causeCount {
+		return false, err
+	}
+	e.retainExecution(plan)
+	return true, nil
+}
+
+// exploreFirstExecution adds the causes of the execution that every job retains, unless they are known.
+func (e *evaluation) exploreFirstExecution() error {
+	known := e.getKnowledge()
+	if slices.Contains(known.ExploredFirst, e.item.IsSecondCrash) {
+		return nil
+	}
+	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
+	return e.addCauses(e.selector.first)
+}
+
+// addCauses explores the first or the second crashes of recorded, above the file system's layer.
+func (e *evaluation) addCauses(recorded *trace.Trace) error {
+	g, program, err := e.selector.oracle.openExecution(recorded)
+	if err != nil {
+		return err
+	}
+	known := e.getKnowledge()
+	if e.item.IsSecondCrash {
+		findings, err := e.selector.oracle.SearchSecondCrashes(g, program)
+		for _, found := range findings {
+			assertion := confirm.GetAssertion(task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message})
+			if assertion.IsSecondCrash = true; !slices.Contains(known.Causes, confirm.Cause{Assertion: assertion}) {
+				known.Causes = append(known.Causes, confirm.Cause{Assertion: assertion})
+			}
+		}
+		e.EvaluationWork += secondCrashFactor * MeasureRecording(recorded)
+		return err
+	}
+	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
+		isReadByClients := phase.AllowsWrites && phase.IsPrerequisite
+		return !isClientLayer(phase.Layer) && !isReadByClients && !e.hasStrongerContract()
+	})
+	table := guard.NewTable(g)
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: executionRunBudget, WorkLimit: executionWorkLimit})
+	if err != nil && !errors.Is(err, explore.ErrWorkLimit) {
+		e.addLimit(task.LimitError{Reason: err.Error()})
+	}
+	exploredStepCount := table.GetSolverStepCount()
+	suspects, _ := confirm.GroupLeaves(table, result.Leaves)
+	known.Causes = append(known.Causes, confirm.FindCauses(table, suspects, known.Causes)...)
+	e.EvaluationWork += result.Work + solverStepWork*(table.GetSolverStepCount()-exploredStepCount)
+	return nil
+}
+
+// findErrorCause returns the cause of the first error of a rank in recorded: the failed call, and the one that races with it.
+func findErrorCause(recorded *trace.Trace) (cause confirm.Cause, isFound bool) {
+	index := slices.IndexFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() })
+	if index < 0 {
+		return cause, false
+	}
+	cause.Assertion = confirm.Assertion{Layer: task.Application, Damage: finding.DamageRankError}
+	cause.Trigger = confirm.GetCallSite(recorded, &trace.Call{Site: recorded.Events[index].Site})
+	if _, racing := finding.FindErrorRace(recorded); racing != nil {
+		cause.Pending = confirm.GetCallSite(recorded, racing)
+	}
+	return cause, true
+}
+
+// retainNewBehavior retains the recorded execution of the class if a rank ends with an error for a new cause, or if a
+// call has a new site. The file system's layer is thus tested with every call of the program.
+func (e *evaluation) retainNewBehavior() {
+	recorded, isNew := e.class.Trace, false
+	for index := range recorded.Calls {
+		site := confirm.GetCallSite(recorded, &recorded.Calls[index])
+		if !e.selector.isFirstSite[site] && !slices.Contains(e.readKnowledge().CallSites, site) {
+			e.getKnowledge().CallSites, isNew = append(e.getKnowledge().CallSites, site), true
+		}
+	}
+	if cause, isFound := findErrorCause(recorded); isFound && !slices.Contains(e.readKnowledge().Causes, cause) {
+		firstCause, _ := findErrorCause(e.selector.first)
+		e.getKnowledge().Causes, isNew = append(e.getKnowledge().Causes, cause), isNew || cause != firstCause
+	}
+	if isNew {
+		e.retainExecution(confirm.Plan{})
+		e.isReplaceable = true
+	}
+}
+
+// readKnowledge is getKnowledge for a test whose positive result stays valid as the knowledge grows.
+func (e *evaluation) readKnowledge() *Knowledge {
+	return cmp.Or(e.Knowledge, &e.selector.Progress.Knowledge)
+}
+
+// retainExecution replaces the recorded execution of the class, since every plan has its calls and errors.
+func (e *evaluation) retainExecution(plan confirm.Plan) {
+	known := e.getKnowledge()
+	if e.isReplaceable {
+		known.Executions = known.Executions[:len(known.Executions)-1]
+	}
+	known.Executions, e.isReplaceable = append(known.Executions, Execution{e.item.Task, plan}), false
+}

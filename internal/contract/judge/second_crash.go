@@ -1,0 +1,45 @@
+package judge
+
+import (
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+func isRestart(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites }
+
+// addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
+func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.Suspect) {
+	item, failing := Item{Task: e.item.Task, IsKnownClass: true, IsSecondCrash: true}, []guard.Guard(nil)
+	for _, suspect := range suspects {
+		failing = append(failing, suspect.Guards...)
+	}
+	item.PassingCrashes = table.Export([]guard.Guard{table.Or(failing...).Not()})
+	for _, item.Ranks = range secondcrash.ListRankGroups(e.class.Trace) {
+		e.Items = append(e.Items, item)
+	}
+}
+
+func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
+	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {
+		phases, _ := e.buildPhases(g)
+		return phases
+	}, e.item.PassingCrashes, options)
+	switch {
+	case err != nil:
+		e.addLimit(task.LimitError{Reason: err.Error()})
+		return nil
+	case pairs.HasDependentRanks:
+		e.Items = []Item{e.item}
+		e.Items[0].Ranks = nil
+		return nil
+	}
+	suspects := e.addResult(pairs.Graph, pairs.Result)
+	for index := range suspects {
+		suspects[index].IsSecondCrash, suspects[index].ListRestartChanges = true, pairs.ListRestartChanges
+	}
+	return e.resolveSuspects(pairs.Graph, suspects)
+}

@@ -1,0 +1,93 @@
+package schedules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// recordPlacements returns executions of a generated workload in each placement of its directories, with random
+// priorities of the ranks.
+func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (executions []*trace.Trace) {
+	t.Helper()
+	job := testutil.RequireValue(workload.LoadScript(t.Context(), first.Workload))(t).NewJob(t.Context())
+	job.Placement, job.Workload = stripefs.GetPlacement(), first.Workload
+	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return workload.StartServers(first.Servers) })
+	class := testutil.RequireValue(recorder.RecordClass(t.Context(), schedule.NewSearch(0).TakeTasks()[0]))(t)
+	for index := range 16 {
+		servers, priorities := record.Assignment{}, random.Perm(job.RankCount)
+		for bit, path := range []string{"/a", "/b", "/c"} {
+			servers[record.CreationKey{Path: path}] = index >> bit & 1
+		}
+		selectStep := func(enabled []int) int {
+			if random.IntN(16) == 0 {
+				priorities = random.Perm(job.RankCount)
+			}
+			return slices.MinFunc(enabled, func(a, b int) int { return priorities[class.Steps[a].Rank] - priorities[class.Steps[b].Rank] })
+		}
+		executions = append(executions, testutil.RequireValue(recorder.RecordLinearization(t.Context(), class, selectStep, servers))(t))
+	}
+	return executions
+}
+
+func TestEachContractFailureIsConfirmedOrRightlyRefuted(t *testing.T) {
+	t.Parallel()
+	models, confirmedCount, refutedCount := persistence.GetModelNames(), 0, 0
+	for seed := range 2 * *caseCount {
+		random, model := rand.New(rand.NewPCG(seed, 44)), models[seed/2%uint64(len(models))*(seed%2)]
+		generated := generateWorkload(random, 3, 3)
+		var literals []string
+		for position, index := range random.Perm(len(generated.facts))[:min(2+random.IntN(4), len(generated.facts))] {
+			literals = append(literals, strings.Repeat("not ", position%2)+generated.facts[index])
+		}
+		source := generated.script + fmt.Sprintf("def check(io):\n  if %s: fail('forbidden')\n", strings.Join(literals, " and "))
+		selected := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1, MetadataModel: model, StorageModel: model})
+		switch messages := selected[len(selected)-1].Execution.Errors; {
+		case len(messages) > 0:
+			t.Errorf("seed %d on %s: the selection has the errors %q for\n%s", seed, model, messages, source)
+		case len(selected) > 1:
+			if confirmedCount++; !hasFailure(t, selected[1:2]) {
+				t.Errorf("seed %d on %s: a retained execution does not fail in\n%s", seed, model, source)
+			}
+		case countCoverage(selected[0], "refuted_failures") > 0 && !hasFailure(t, selected):
+			if refutedCount++; hasFailure(t, recordPlacements(t, random, selected[0])) {
+				t.Errorf("seed %d on %s: real servers have a refuted failure of\n%s", seed, model, source)
+			}
+		}
+	}
+	if t.Logf("%d workloads needed a derived execution, and %d a refutation", confirmedCount, refutedCount); confirmedCount == 0 {
+		t.Error("expected a derived execution")
+	}
+}
+
+func TestTwoMetadataServersCannotReorderThreeDirectories(t *testing.T) {
+	t.Parallel()
+	const source = `
+def setup(io):
+    for path in ["/a", "/b", "/c"]:
+        io.mkdir(path)
+def run(io, rank):
+    for path in ["/a/lost", "/b/kept", "/b/lost", "/c/kept"]:
+        io.create(path)
+def check(io):
+    if io.exists("/b/kept") and io.exists("/c/kept") and not io.exists("/a/lost") and %s:
+        fail("reordered")
+`
+	for condition, expected := range map[string]bool{"True": true, `not io.exists("/b/lost")`: false} {
+		executions := recordScript(t, fmt.Sprintf(source, condition), workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
+		requireNoScheduleErrors(t, executions)
+		if fails := hasFailure(t, executions); fails != expected || !fails && countCoverage(executions[0], "refuted_failures") == 0 {
+			t.Errorf("with %s, an execution fails: %v, expected %v; the coverage is %+v", condition, fails, expected, executions[0].Execution.Coverage)
+		}
+	}
+}
