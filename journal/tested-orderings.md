@@ -14,6 +14,10 @@ delays of exits and syncs. A log cannot tell a wait from a lucky look, so each r
 | one hold at a time, of the calls that another task follows; each run in its total order | chosen: 44 of 46 in both modes, with no false finding |
 
 Both misses are those of the prototype: a join with a timeout of 2 s, and `MPI_File_open`, which synchronizes in MPICH.
+The MPI profiling library is gone, since an order that only the standard permits may contradict a wait through a file. That loses one of its
+24 mechanisms, an `MPI_Allreduce` of no elements. Ranks spin, so each hold among them lasts its full time: eight HDF5 ranks took 15 reruns
+and 160 s at a load average of 110 on 32 cores, against 6 s for the baseline. Knowing that all other ranks are inside a blocking MPI call
+would end those holds at once.
 
 ## What failed on the way
 - Dropping a rerun whose holds all ended with the parent in `wait`: the parent had printed, or tested a flag, before it waited (3 misses).
@@ -21,6 +25,8 @@ Both misses are those of the prototype: a join with a timeout of 2 s, and `MPI_F
   Marks are now matched by their position in the task's output.
 - Holding all candidates in one plan: after a held `open`, the other process had already finished, so the holds of the write and the sync
   tested nothing. Syncs now have their own plans.
+- Executing syncs one at a time with the changes: a program that asserts an overlap of its write and its sync failed. Syncs now overlap.
+- One overlay on `/tmp`: a user namespace cannot copy up a directory of another group.
 - Counting all holds of a run that has diverged. Only the first counts, and the rest are bisected.
 
 ## The private copy

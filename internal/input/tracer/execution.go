@@ -38,7 +38,9 @@ func (r *recording) newExecution(records []capture.Record) (*execution, error) {
 	for index, record := range records {
 		operationCounts[index] = len(e.operations)
 		event := &record.Event
-		event.ConcurrentCount = int32(len(e.operations) - operationCounts[index-int(event.ConcurrentCount)])
+		if record.StartIndex > 0 {
+			event.ConcurrentCount = int32(len(e.operations) - operationCounts[record.StartIndex])
+		}
 		if record.Kind == capture.RankOutputRecord || record.Kind == capture.LauncherOutputRecord {
 			event.Data = outputs[index]
 		}

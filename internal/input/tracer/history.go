@@ -27,6 +27,8 @@ type historyBuilder struct {
 	// ranks is indexed by the name of a process. freeRanks are those whose processes have ended.
 	ranks     map[string]int
 	freeRanks []int
+	// isSyncing holds the keys of ranks with a sync that has not returned.
+	isSyncing map[string]bool
 	// openFiles is indexed by a rank.
 	openFiles map[int][]*file
 	// frontier holds the returned calls that no other returned call has waited for.
@@ -45,26 +47,27 @@ func describeUnsupportedCall(name, absolutePath string) error {
 func (r *recording) buildHistory(e *execution) (_ *sdktrace.History, err error) {
 	b := &historyBuilder{
 		root: "/" + r.Servers[0].Name, ranks: map[string]int{}, openFiles: map[int][]*file{},
-		largestSizes: map[*file]int64{}, unsyncedRemovals: map[*file]*file{},
+		largestSizes: map[*file]int64{}, unsyncedRemovals: map[*file]*file{}, isSyncing: map[string]bool{},
 	}
 	if b.disks, err = newDisks(e.roots, r.setup); err == nil {
 		err = b.addSetup(r.setup)
 	}
-	// overtakenSyncs is indexed by the first operation that has returned during each.
-	overtakenSyncs := map[int]operation{}
+	// overtakenSyncs holds their indexes, by that of the first operation that has returned during each.
+	overtakenSyncs, finishers := map[int][]int{}, map[int]func(){}
 	for index, o := range e.operations {
-		if o.Event.ConcurrentCount > 0 {
-			overtakenSyncs[index-int(o.Event.ConcurrentCount)] = o
+		if start := index - int(o.Event.ConcurrentCount); start < index {
+			overtakenSyncs[start] = append(overtakenSyncs[start], index)
 		}
 	}
-	var finishSync func()
 	for index := 0; err == nil && index < len(e.operations); index++ {
-		if sync, exists := overtakenSyncs[index]; exists {
-			finishSync, err = b.beginSync(sync, e.operations[index:][:sync.Event.ConcurrentCount])
+		for _, syncIndex := range overtakenSyncs[index] {
+			if finishers[syncIndex], err = b.beginSync(e.operations[syncIndex], e.operations[index:syncIndex]); err != nil {
+				return nil, err
+			}
 		}
 		if o := e.operations[index]; o.Event.ConcurrentCount > 0 {
-			finishSync()
-		} else if err == nil {
+			finishers[index]()
+		} else {
 			err = b.addOperation(o)
 		}
 	}
@@ -96,16 +99,21 @@ func (b *historyBuilder) addSetup(setup []trace.Event) error {
 // beginSync adds the calls of sync, for which no call waits until finishSync. A rank makes one call at a time, so a
 // sync that another thread of its process overtakes gets a rank of its own.
 func (b *historyBuilder) beginSync(sync operation, concurrent []operation) (finishSync func(), err error) {
-	if slices.ContainsFunc(concurrent, func(other operation) bool { return other.Process == sync.Process }) {
+	isOwn := func(other operation) bool { return other.Process == sync.Process }
+	if slices.ContainsFunc(concurrent, isOwn) {
 		sync.Process += " sync"
 	}
+	for b.isSyncing[sync.Process] {
+		sync.Process += " sync"
+	}
+	b.isSyncing[sync.Process] = true
 	frontier, removals := b.frontier, maps.Clone(b.unsyncedRemovals)
 	err = b.addOperation(sync)
 	syncFrontier, syncedRemovals := b.frontier, maps.Clone(removals)
 	maps.DeleteFunc(syncedRemovals, func(removed, _ *file) bool { return b.unsyncedRemovals[removed] != nil })
 	b.frontier, b.unsyncedRemovals = frontier, removals
 	return func() {
-		b.frontier = slices.Concat(b.frontier, syncFrontier)
+		b.frontier, b.isSyncing[sync.Process] = slices.Concat(b.frontier, syncFrontier), false
 		maps.DeleteFunc(b.unsyncedRemovals, func(removed, _ *file) bool { return syncedRemovals[removed] != nil })
 	}, err
 }

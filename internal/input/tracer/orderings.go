@@ -131,7 +131,7 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if t.rerunCount == 0 && (t.isConcurrent || candidateCount > 0) {
 		r.addBound(observedSchedule)
 	} else if t.isConcurrent || len(t.untested)+len(t.failures) > 0 {
-		const format = "%d tested schedules, with %d of %d calls held for %v or more"
+		const format = "%d tested schedules, with %d of %d calls held and a hold time of %v"
 		r.addBound(fmt.Sprintf(format, 1+t.rerunCount, candidateCount-len(t.untested), candidateCount, r.HoldTime))
 	}
 }

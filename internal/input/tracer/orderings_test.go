@@ -65,7 +65,7 @@ func TestRerunStartsFromTheInitialFilesAndLeavesThoseOfTheUser(t *testing.T) {
 	t.Parallel()
 	otherPath := filepath.Join(t.TempDir(), "count")
 	const script = `read -r input; echo $input $(cat log tree/leaf removed); echo run >>log; echo run >>"$0"
-		echo run >>a/excluded; echo new >tree/leaf; mv tree moved; rm removed; mkdir created` + racingJobs
+		echo run >>a/excluded; echo new >tree/leaf; mv tree moved; rm removed; mkdir -p created/inner; rm -r created` + racingJobs
 	const setup = "echo 1 >log; mkdir tree; echo 2 >tree/leaf; echo 3 >removed"
 	options := prepareOptions(t, setup, "sh", "-ec", script, otherPath)
 	options.Stdin, options.Exclusions = strings.NewReader("0\n"), []string{"excluded"}
@@ -136,7 +136,7 @@ func TestCoverageNamesWhatIsTested(t *testing.T) {
 	t.Parallel()
 	requireCoverage(t, prepareOptions(t, "", "mkdir", "a/x", "b/y"), "[]")
 	options := prepareOptions(t, "", "sh", "-c", ":"+racingJobs)
-	requireCoverage(t, options, "2 tested schedules, with 1 of 1 calls held for 100ms")
+	requireCoverage(t, options, "2 tested schedules, with 1 of 1 calls held and a hold time of 100ms")
 	options = prepareOptions(t, "", options.Command...)
 	options.MaxRerunCount = 0
 	requireCoverage(t, options, observedSchedule, "no rerun has held")

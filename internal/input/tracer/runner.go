@@ -99,10 +99,14 @@ func findSeekableInput(stdin io.Reader) func() (*os.File, error) {
 		return nil
 	}
 	offset, err := input.Seek(0, io.SeekCurrent)
-	if err != nil {
+	initial, statErr := input.Stat()
+	if err != nil || statErr != nil {
 		return nil
 	}
 	return func() (*os.File, error) {
+		if info, err := input.Stat(); err == nil && info.Mode().IsRegular() && !info.ModTime().Equal(initial.ModTime()) {
+			return nil, errors.New("it changes the file of its standard input")
+		}
 		reopened, err := os.Open(fmt.Sprint("/proc/self/fd/", input.Fd()))
 		if err == nil {
 			_, err = reopened.Seek(offset, io.SeekStart)
@@ -143,12 +147,7 @@ func (r *runner) runReplica(ctx context.Context, rerun capture.Rerun) (_ *captur
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, sandbox.RemoveTree(directory)) }()
-	replica := sandbox.Replica{Copies: map[string]string{}}
-	for _, changed := range slices.Sorted(maps.Keys(rerun.ChangedDirectories)) {
-		if !slices.ContainsFunc(replica.Overlays, func(overlay string) bool { return sandbox.IsWithin(changed, overlay) }) {
-			replica.Overlays = append(replica.Overlays, changed)
-		}
-	}
+	replica := sandbox.Replica{Overlays: listOverlays(rerun.ChangedDirectories), Copies: map[string]string{}}
 	for server, root := range r.request.Roots {
 		replica.Copies[root] = fmt.Sprint(directory, "/server", server)
 		if err := capture.CopyTree(rerun.RootCopies[server], replica.Copies[root]); err != nil {
@@ -179,6 +178,24 @@ func (r *runner) runReplica(ctx context.Context, rerun capture.Rerun) (_ *captur
 		log.Error += stderr.suffix
 	}
 	return log, nil
+}
+
+// listOverlays returns the changed directories that the overlay of no other one covers. A user namespace cannot copy up
+// a directory of another user or group, so an overlay ends there.
+func listOverlays(isChanged map[string]bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isChanged)), func(directory string) bool {
+		var status unix.Stat_t
+		for directory != "/" {
+			exists := unix.Stat(directory, &status) == nil
+			if exists && (int(status.Uid) != os.Geteuid() || int(status.Gid) != os.Getegid()) {
+				break
+			}
+			if directory = filepath.Dir(directory); isChanged[directory] {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // lastLineWriter keeps the last line that is not blank, as the suffix of an error message.

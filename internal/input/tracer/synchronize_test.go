@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -158,9 +159,17 @@ func listOrderingMechanisms(t *testing.T, sourcePath string) string {
 
 func TestMPIRanksAreOrderedOnlyByTheirWaits(t *testing.T) {
 	const expected = "any-source barrier broadcast chain duplicate gather matched-request matched nonblocking partial-gather probe request synchronous unprofiled wildcard"
-	if actual := listOrderingMechanisms(t, "testdata/ranks.c"); actual != expected {
-		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
+	before, after, isReductionOrdered := strings.Cut(listOrderingMechanisms(t, "testdata/ranks.c"), " unordered-reduction")
+	if actual := before + after; actual != expected {
+		t.Fatalf("the ranks are ordered by %q, expected %q", actual, expected)
 	}
+	t.Run("empty-reduction", func(t *testing.T) {
+		var violation error
+		if isReductionOrdered {
+			violation = errors.New("MPI_Allreduce of 0 elements orders the ranks, expected no order")
+		}
+		testutil.ExpectKnownBug(t, "a collective that synchronizes only in the installed library counts as a wait", violation)
+	})
 }
 
 func TestCollectiveMPIOpenOrdersNothing(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // the machine, but can change only private copies. A read-only mount does not protect sockets and FIFOs, so the
 // command must keep the program from using those. It needs Linux 5.12.
 type Replica struct {
-	// Overlays are the directories whose changes go to memory. None is below another.
+	// Overlays are the directories whose changes go to memory. Each follows its ancestors.
 	Overlays []string
 	// Copies maps a directory to the one that is mounted in its place.
 	Copies map[string]string

@@ -21,13 +21,17 @@ type call struct {
 	registers unix.PtraceRegs
 	// entryRecordCount is the length of the log when the task entered the call.
 	entryRecordCount int
-	// holdRecordCount is that length when its hold began, or 0. It includes the step that was active at the entry,
-	// whose effect the task may have seen.
-	holdRecordCount int
+	// startRecordCount is that length when its hold or its execution began, or 0. It includes the step that was active
+	// at the entry, whose effect the task may have seen.
+	startRecordCount int
+	// isOvertaking is whether the call counts in a Hold.OvertakeCount.
+	isOvertaking bool
 
 	// decode sets the other fields. step.Op is 0 unless the call is a step. handleResult, if not nil, runs on success.
 	step         Step
 	handleResult func(result int64)
+	// isPureSync marks a step that changes nothing, so that others can execute meanwhile.
+	isPureSync bool
 }
 
 // fileStatus is the zero value for a file that does not exist.
@@ -194,9 +198,12 @@ func (c *call) declareStep(op trace.Op, target operand, handleResult func(result
 
 func (c *call) addRecord(kind RecordKind, file FileKey, event trace.Event) {
 	p := c.task.process
-	record := Record{kind, event, file, c.task.name, p.name, c.name, p.program, nil}
+	record := Record{kind, event, file, c.task.name, p.name, c.name, p.program, nil, 0}
 	if c.RecordsStacks && event.Op != 0 {
 		record.Stack = c.unwindStack()
+	}
+	if c.isPureSync {
+		record.StartIndex = c.startRecordCount
 	}
 	if c.activeCall == nil || c.activeCall == c {
 		c.writeRecord(record)

@@ -1,7 +1,7 @@
 // Package capture runs a program once under ptrace, and logs its changes to the traced directories and its output.
 //
-// The tracer is a copy of the running program, which this package's init function takes over. It executes one such
-// call at a time, so the order of the log is the kernel's, and it asks the kernel for paths, offsets and flags instead
+// The tracer is a copy of the running program, which this package's init function takes over. It executes one change
+// at a time, so the order of the log is the kernel's, and it asks the kernel for paths, offsets and flags instead
 // of modelling descriptors. In a rerun it holds calls at their entry, to test whether other tasks wait for them.
 package capture
 
@@ -112,7 +112,7 @@ const (
 // Record is one entry of the log.
 type Record struct {
 	Kind RecordKind
-	// Event has no Path if the call addresses File. Its Process is a server, and its ConcurrentCount counts records.
+	// Event has no Path if the call addresses File. Its Process is a server.
 	Event trace.Event
 	// File is the inode that the call creates, changes or syncs.
 	File FileKey
@@ -121,6 +121,8 @@ type Record struct {
 	CallName, Program string
 	// Stack starts with the innermost frame.
 	Stack []Frame
+	// StartIndex is, for a sync that others can overlap, the length of the log at its start. Otherwise it is 0.
+	StartIndex int
 }
 
 // Frame is a call in an ELF file. Address is inside the calling instruction.

@@ -45,6 +45,7 @@ func (h *holder) admitCall(c *call) bool {
 	}
 	if h.timer = nil; h.heldCall != nil {
 		h.result.OvertakeCount++
+		c.isOvertaking = true
 	} else if _, isPlanned := slices.BinarySearch(h.StepIndexes, index); isPlanned {
 		h.heldCall, h.result = c, Hold{StepIndex: index}
 	}
@@ -54,6 +55,11 @@ func (h *holder) admitCall(c *call) bool {
 // hasExpired reports whether the other tasks have had enough time to overtake h.heldCall. The consecutive holds of one
 // task share the wait for a distant step, so their sum is linear in the duration of the baseline.
 func (h *holder) hasExpired(tasks map[int]*task) bool {
+	for _, other := range tasks {
+		if other.pendingCall != nil && other.pendingCall.isOvertaking {
+			return false
+		}
+	}
 	if h.timer == nil {
 		h.timer, h.duration = startHoldTimer(tasks), 0
 		longestGap, adjacentGap, hasRemainingSteps := h.measureGaps(h.result.StepIndex)

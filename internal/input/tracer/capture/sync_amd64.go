@@ -13,18 +13,16 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// addSync records a sync. Like a slow one, a held sync covers only what had returned at its entry.
-func (c *call) addSync(target operand, event trace.Event) {
-	if c.holdRecordCount > 0 {
-		event.ConcurrentCount = int32(c.recordCount - c.holdRecordCount)
-	}
-	c.addFileEvent(target, event)
+// declareSync is declareStep for a sync. Like a slow one, a held sync covers only what had returned at its entry.
+func (c *call) declareSync(op trace.Op, target operand, handleResult func(result int64)) {
+	c.declareStep(op, target, handleResult)
+	c.isPureSync = true
 }
 
 func decodeFileSync(op trace.Op) func(*call) {
 	return func(c *call) {
 		if target := c.findOperand(firstDescriptor); target.isTraced() {
-			c.declareStep(op, target, func(int64) { c.addSync(target, trace.Event{Op: op}) })
+			c.declareSync(op, target, func(int64) { c.addFileEvent(target, trace.Event{Op: op}) })
 		}
 	}
 }
@@ -43,9 +41,9 @@ func decodeSyncfs(c *call) {
 		}
 	}
 	if len(targets) > 0 {
-		c.declareStep(trace.Syncfs, targets[0], func(int64) {
+		c.declareSync(trace.Syncfs, targets[0], func(int64) {
 			for _, target := range targets {
-				c.addSync(target, trace.Event{Op: trace.Syncfs})
+				c.addFileEvent(target, trace.Event{Op: trace.Syncfs})
 			}
 		})
 	}
@@ -126,10 +124,10 @@ func decodeMprotect(c *call) {
 // decodeMsync handles msync. Linux syncs only a shared mapping of a descriptor that is open for writing.
 func decodeMsync(c *call) {
 	if ranges := c.listMappedRanges(); len(ranges) > 0 && c.getArgument(2)&unix.MS_SYNC != 0 {
-		c.declareStep(trace.Fdatasync, ranges[0].target, func(int64) {
+		c.declareSync(trace.Fdatasync, ranges[0].target, func(int64) {
 			for _, part := range ranges {
 				if part.isFileWritable {
-					c.addSync(part.target, trace.Event{Op: trace.Fdatasync, Offset: part.offset, Length: part.length})
+					c.addFileEvent(part.target, trace.Event{Op: trace.Fdatasync, Offset: part.offset, Length: part.length})
 				}
 			}
 		})

@@ -33,7 +33,7 @@ type tracer struct {
 	startTime time.Time
 	rootID    int
 	tasks     map[int]*task
-	// activeCall is the one step that the kernel is executing, or nil. queuedCalls follow it in this order.
+	// activeCall is the one step other than a pure sync that the kernel is executing, or nil. queuedCalls follow it.
 	activeCall  *call
 	queuedCalls []*call
 	holder      holder
@@ -126,7 +126,7 @@ func (t *tracer) serveEvents() error {
 			t.writeRecord(t.deferredRecords[0])
 		}
 		if held := t.holder.heldCall; held != nil && t.activeCall == nil {
-			if held.holdRecordCount = cmp.Or(held.holdRecordCount, t.recordCount); len(t.queuedCalls) == 0 {
+			if held.startRecordCount = cmp.Or(held.startRecordCount, t.recordCount); len(t.queuedCalls) == 0 {
 				t.updateHold(isIdle)
 			}
 		}
@@ -284,7 +284,10 @@ func (t *tracer) startQueuedCall() {
 			c.decodeCall() // Its paths may name other files by now.
 		}
 		if c.step.Op != 0 {
-			t.activeCall, c.step.HasPeers = c, t.hasPeers(c.task)
+			if !c.isPureSync {
+				t.activeCall = c
+			}
+			c.startRecordCount, c.step.HasPeers = cmp.Or(c.startRecordCount, t.recordCount), t.hasPeers(c.task)
 			c.step.IsAwaited = t.Rerun == nil && !c.step.HasPeers && t.sampleOtherTasks(c.task) == awaitingState
 		}
 		c.executeCall()
@@ -303,6 +306,9 @@ func (t *tracer) finishCall(current *task) {
 		c.handleResult(result)
 	}
 	if t.activeCall == c {
+		t.activeCall = nil
+	}
+	if c.step.Op != 0 {
 		c.step.Time, c.step.HasSucceeded = time.Since(t.startTime), result >= 0
 		if c.step.Op == trace.Mark {
 			c.step.OutputLength = max(result, 0)
@@ -310,6 +316,6 @@ func (t *tracer) finishCall(current *task) {
 				t.holder.matchOutput(current.name, current.outputLength)
 			}
 		}
-		t.activeCall, t.summary.Steps = nil, append(t.summary.Steps, c.step)
+		t.summary.Steps = append(t.summary.Steps, c.step)
 	}
 }
