@@ -101,7 +101,7 @@ func (c *Controller) BeginPhase(states []Hash) {
 	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
-		if c.groups[rank] = rank; state != (Hash{}) {
+		if c.groups[rank] = rank; state != (Hash{}) && !c.task.IsRoundRobin { // That order is not symmetric.
 			c.groups[rank] = slices.Index(states, state)
 		}
 	}

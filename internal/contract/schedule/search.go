@@ -221,6 +221,9 @@ func (s *Search) mergeLoops(result Result) (isContradicted bool) {
 
 func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Reversal) {
 	key := prefix.hashNode(phase, reversal.Depth, phaseKey)
+	if reversal.IsUnfair && prefix.IsBounded { // Its task is in the next level, so no task of this one may wait for it.
+		key = HashBytes(key[:])
+	}
 	node := s.Nodes[key]
 	if node == nil {
 		prefix.PhaseKey = phaseKey

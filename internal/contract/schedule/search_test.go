@@ -161,3 +161,40 @@ func TestSerializationDoesNotChangeTheSearch(t *testing.T) {
 		t.Errorf("the bound is %+v, expected %+v with a finished level", actual, expected)
 	}
 }
+
+func TestRoundRobinLevelHasTheOutcomeOfEveryPoint(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*programCount; seed++ {
+		p, found, search := generateProgram(rand.New(rand.NewPCG(seed, 0))), map[string]bool{}, NewSearch(0)
+		for search.Lead = 0; !search.GetBound().HasRoundRobin; search.Lead = 0 {
+			for _, task := range search.TakeTasks() {
+				result, final := p.runTask(task, seed%2 == 0)
+				search.AddResult(result)
+				found[final.describeOutcome()] = true
+			}
+		}
+		for index := range 2 * len(p) * 8 {
+			point := Point{Phase: index % 2, Rank: index / 2 % len(p), StepCount: index / 2 / len(p)}
+			_, final := p.runTask(Task{IsBounded: true, IsRoundRobin: true, Points: []Point{point}}, false)
+			if !found[final.describeOutcome()] {
+				t.Fatalf("seed %d, %v: the level lacks %s, which %+v has", seed, p, final.describeOutcome(), point)
+			}
+		}
+	}
+}
+
+func TestSamplesFindAnOutcomeBeyondTheBound(t *testing.T) {
+	first, second := instruction{operation: writeValue}, instruction{operation: writeValue, value: 1}
+	p, search := program{{first, first, first}, {second, second, second}}, NewSearch(7)
+	expected, isFound := strings.Repeat(fmt.Sprint(first)+fmt.Sprint(second), 3), false
+	for range 20 {
+		for _, task := range search.TakeTasks() {
+			result, final := p.runTask(task, true)
+			search.AddResult(result)
+			isFound = isFound || final.writes[0] == expected
+		}
+		search.BeginSampling()
+	}
+	if bound := search.GetBound(); !isFound || bound != (Bound{PreemptionCount: -1}) {
+		t.Errorf("isFound is %v with %+v, expected the order with 4 preemptions and no bound", isFound, bound)
+	}
+}
