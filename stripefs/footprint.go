@@ -30,6 +30,9 @@ func (b *footprintBuilder) addRange(mode record.AccessMode, variable record.Vari
 	if b.isRefused {
 		mode = record.ReadAccess
 	}
+	if mode != record.ReadAccess && variable.Kind != existenceVariable {
+		b.ChangedIDs = append(b.ChangedIDs, variable.ObjectID)
+	}
 	if variable.ObjectID != 0 {
 		b.Accesses = append(b.Accesses, record.Access{Variable: variable, Mode: mode, Start: start, End: end})
 	}
@@ -88,7 +91,9 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		b.LockCount = -1
 	case opLockMoves, opSyncAncestor, opWriteIntent, opRemoveInode, opSyncChunk, opRemoveChunk, opSyncServer, opSyncRange:
 	case opSyncDirectory, opSyncInode:
-		b.addAccess(record.ReadAccess, existence)
+		if b.addAccess(record.ReadAccess, existence); !b.isRefused {
+			b.SyncedID = uint64(in.ID)
+		}
 	case opLookup, opLockEntry:
 		b.addAccess(record.ReadAccess, existence)
 		b.addAccess(record.ReadAccess, in.ID.getEntryVariable(in.Name))

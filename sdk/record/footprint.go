@@ -39,6 +39,9 @@ type Footprint struct {
 	Accesses []Access
 	// LockCount is 1 if the request has acquired a lock, and -1 if it has released one. No other rank runs in between.
 	LockCount int
+	// ChangedIDs are the objects whose syncs make the request durable, and SyncedID, unless 0, is one that it syncs.
+	ChangedIDs []uint64
+	SyncedID   uint64
 	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.
 	CreatedID    uint64
 	CreatedEntry Variable
@@ -68,19 +71,24 @@ func (n objectNames) getLocation(variable Variable) uint64 {
 	return xxh3.HashStringSeed(variable.Name, hashPair(n.getCanonicalID(variable.ObjectID), uint64(variable.Kind)))
 }
 
-// appendAccesses also names the object that footprint has created.
-func (n objectNames) appendAccesses(accesses []schedule.Access, footprint Footprint) []schedule.Access {
+// addFootprint adds footprint to step, and names the object that it has created.
+func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 	if footprint.CreatedID != 0 {
 		location := n.getLocation(footprint.CreatedEntry)
 		n.creationCounts[location]++
 		n.replacements[footprint.CreatedID] = hashPair(location, n.creationCounts[location])
 	}
 	for _, access := range footprint.Accesses {
-		accesses = append(accesses, schedule.Access{
+		step.Accesses = append(step.Accesses, schedule.Access{
 			Location: n.getLocation(access.Variable), Mode: access.Mode, Start: access.Start, End: access.End,
 		})
 	}
-	return accesses
+	for _, id := range footprint.ChangedIDs {
+		step.ChangedObjects = append(step.ChangedObjects, n.getCanonicalID(id))
+	}
+	if footprint.SyncedID != 0 {
+		step.SyncedObject = n.getCanonicalID(footprint.SyncedID)
+	}
 }
 
 // GetCanonicalID returns a number that stands for a Call.FileID in all executions. It requires IsControlled.

@@ -191,7 +191,7 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 			return nil, err
 		}
 		footprint := s.describeRequest(request, e.responses[index])
-		s.openStep.Accesses = s.names.appendAccesses(s.openStep.Accesses, footprint)
+		s.names.addFootprint(s.openStep, footprint)
 		if s.lockCount += footprint.LockCount; s.lockCount == 0 && len(s.openStep.Accesses) > 0 {
 			s.endStep(rank)
 		}

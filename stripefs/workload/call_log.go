@@ -50,9 +50,11 @@ func (r callResult) summarizeResult() any {
 	return xxh3.HashString128(fmt.Sprint(r.value))
 }
 
+var pathReadNames = []string{"exists", "size", "list_dir", "read_file"}
+
 // getLoggedNames returns the methods of io that use the rank. The others are pure functions.
 var getLoggedNames = sync.OnceValue(func() []string {
-	return slices.AppendSeq([]string{"exists", "size", "list_dir", "read_file"}, maps.Keys(getSessionFunctions()))
+	return slices.AppendSeq(slices.Clone(pathReadNames), maps.Keys(getSessionFunctions()))
 })
 
 // interceptMethods makes each logged method call intercept, which runs the original with its parameter run.

@@ -119,6 +119,8 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 	}))
 	maps.Copy(methods, script.NewChecksumMethods(checksums))
 	methods["attempt"] = starlark.NewBuiltin("attempt", callAttempt)
+	polls := pollCounter{}
+	delaysPolls := (record.MayRepeat(rank) || record.IsFurtherExecution(rank)) && !record.IsControlled(rank)
 	for name, method := range methods {
 		methods[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 			if state.callCount.Add(1) > maximumCallCount {
@@ -129,7 +131,13 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 				declareBarrierState(thread)
 			}
 			defer state.memory.resumeThread(thread)
-			return method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
+			result, err := method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
+			if delaysPolls {
+				if delay := polls.getDelay(name, positional, err != nil, rank.GetCount()); delay > 0 {
+					rank.Sleep(delay)
+				}
+			}
+			return result, err
 		})
 	}
 	return methods

@@ -20,13 +20,16 @@ type Controller struct {
 	loops     map[uint64]Loop
 	// history identifies the class of the ended phases, and signature the order of their effects.
 	history, signature Hash
+	shared             sharedState
 	orderedSteps       []OrderedStep
 	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited or yielded.
 	isBlockOpen, mustSwitch bool
 	// hasPreempted is whether a point has ended or skipped a turn.
 	hasPreempted bool
-	// interruptedRanks is the stack of the ranks that have woken another.
+	// interruptedRanks is the stack of the ranks to continue with once a woken rank waits again.
 	interruptedRanks []int
+	// hasPolled says which ranks have begun a loop that is no Repetition.
+	hasPolled []bool
 	// isRedundant is whether the execution has ended early, and is no class. With isAborted its races are void too.
 	isRedundant, isAborted bool
 }
@@ -86,6 +89,7 @@ func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) 
 // NewController returns the controller of an execution of task.
 func NewController(task Task, rankCount int) *Controller {
 	c := &Controller{task: task, branches: task.Branches, ranks: make([]rankState, rankCount), loops: map[uint64]Loop{}}
+	c.hasPolled = make([]bool, rankCount)
 	if task.Sample != nil {
 		c.priorities = newPriorityScheduler(*task.Sample, rankCount)
 	}
@@ -95,9 +99,12 @@ func NewController(task Task, rankCount int) *Controller {
 // BeginPhase is called at the start and at each barrier, with the local state of each rank, or zero where that is
 // unknown. Equal states must imply equal behavior, also of different ranks.
 func (c *Controller) BeginPhase(states []Hash) {
-	c.endPhase()
+	c.endPhase(true)
 	c.phase = &phase{states: states, groups: make([]int, len(states))}
-	c.result = PhaseResult{Key: c.hashStart(c.history, c.signature), Groups: c.groups}
+	c.result = PhaseResult{Key: c.history, Groups: c.groups}
+	if !slices.Contains(states, Hash{}) {
+		c.result.Key = c.shared.hashWithRanks(states)
+	}
 	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
@@ -156,6 +163,8 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		// A woken rank that runs at once can find its next wait idle, which saves the execution that reverses that race.
 		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
 		case c.task.IsBounded:
+		case wokenRank != none && !c.hasPolled[last.Rank]: // It would run ahead of the waits.
+			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank+1)
 		case wokenRank != none:
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank)
 		case count > 0 && (c.mustSwitch || !isReady[last.Rank]):

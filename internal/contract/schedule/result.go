@@ -22,7 +22,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 	if c.isAborted {
 		return result, nil
 	}
-	c.endPhase()
+	c.endPhase(false)
 	for _, ended := range c.phases {
 		if result.Phases = append(result.Phases, ended.result); ended.exploredNode != (Hash{}) {
 			block := ended.nodes[ended.exploredDepth].Block
@@ -38,7 +38,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 }
 
 // endPhase analyzes the current phase, if there is one.
-func (c *Controller) endPhase() {
+func (c *Controller) endPhase(hasBarrier bool) {
 	if c.phase == nil {
 		return
 	}
@@ -50,24 +50,16 @@ func (c *Controller) endPhase() {
 		c.result.Candidates = c.listCandidates(len(c.phases)-1, c.task.IsRoundRobin)
 	}
 	effects := newEffectOrder(c.steps)
-	c.history, c.signature = order(c.steps).hashClass(c.result.Key, len(c.ranks)), effects.hashEffects(c.signature)
+	c.signature = effects.hashEffects(c.signature, func(int) bool { return true })
 	c.orderedSteps = effects.appendSteps(c.orderedSteps)
+	if hasBarrier {
+		c.history = order(c.steps).hashClass(c.result.Key, len(c.ranks))
+		c.shared.addPhase(effects)
+	}
 }
 
 // HasFollowedTask reports whether the execution has reached each branch of its task. A deterministic program has.
 func (c *Controller) HasFollowedTask() bool { return len(c.branches) == 0 || c.isAborted }
-
-// hashStart returns PhaseResult.Key. The effects determine the shared state, and the class also the local ones.
-func (p *phase) hashStart(history, signature Hash) Hash {
-	if slices.Contains(p.states, Hash{}) {
-		return history
-	}
-	data := signature[:]
-	for _, state := range p.states {
-		data = append(data, state[:]...)
-	}
-	return HashBytes(data)
-}
 
 // compactAccesses returns a copy of accesses in which no two ranges of one location and mode touch.
 func compactAccesses(accesses []Access) (compacted []Access) {

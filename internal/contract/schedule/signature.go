@@ -71,12 +71,12 @@ func (e *effectOrder) listPredecessors(index, previousEffect int) (predecessors 
 	return predecessors
 }
 
-// hashEffects extends the signature of the earlier phases. It names each effect by its direct predecessors, whichever
+// hashEffects extends previous by an upward-closed set of effects. It names each by its direct predecessors, whichever
 // ranks have made them, and numbers equal names, so equal results imply isomorphic orders.
-func (e *effectOrder) hashEffects(previous Hash) Hash {
+func (e *effectOrder) hashEffects(previous Hash, isIncluded func(index int) bool) Hash {
 	names, counts, all := make([]Hash, len(e.steps)), map[Hash]int{}, []Hash{}
 	for index, step := range e.steps {
-		if e.lastEffects[index] != index {
+		if e.lastEffects[index] != index || !isIncluded(index) {
 			continue
 		}
 		var predecessors []Hash
@@ -89,7 +89,7 @@ func (e *effectOrder) hashEffects(previous Hash) Hash {
 		if own != none {
 			predecessors = append(predecessors, names[own])
 		}
-		name := hashSet(step.Effect, predecessors)
+		name := hashSet(step.Effect, slices.DeleteFunc(predecessors, func(other Hash) bool { return other == Hash{} }))
 		counts[name]++
 		names[index] = HashBytes(appendIntegers(name[:], counts[name]))
 		all = append(all, names[index])

@@ -30,6 +30,9 @@ type Step struct {
 	Accesses []Access
 	// Effect identifies all that a crash can expose of the step, apart from its rank. It is zero for a read.
 	Effect Hash
+	// The effect is durable once each of ChangedObjects has been the SyncedObject of a later step. No object is 0.
+	ChangedObjects []uint64
+	SyncedObject   uint64
 }
 
 // IsChange reports whether a is an update or a write.

@@ -88,7 +88,7 @@ type ExploredBranch struct {
 
 // PhaseResult holds the alternatives to one phase of an execution.
 type PhaseResult struct {
-	// Key identifies the state at the start of the phase, including the crash states before it.
+	// Key is equal for executions with the same continuations and later crash states.
 	Key Hash
 	// Groups has, for each rank, the lowest rank that is interchangeable with it.
 	Groups     []int
