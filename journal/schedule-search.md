@@ -40,6 +40,7 @@ Executions and evaluated classes, on one loaded core. "Over" means that the run 
 | one execution explores a branch in each phase | 64 ranks elect a leader in 10 steps | 631 by calculation | 64 |
 | signatures without rank numbers and returns; chunks by stripe | 64 ranks `mkdir` and write, in 10 steps | over 17, each a class | 64, 1 class |
 | a barrier forgets the order of durable changes | 3 ranks, 4 steps; the leader syncs, and all create | 81 by calculation | 3 |
+| a discarded read commutes with writes | 2 readers of a log of 450 records | over 234 | 1 |
 
 Chunks were first identified by their server. That depends on the order of unrelated creations, so 37 of 54 executions
 of the last script were new classes.
@@ -56,7 +57,7 @@ Symmetry also does not hold in the ascending order of the ranks (seed 302).
 
 ## What still explodes
 
-- Each result of a read is a class, even if the script discards it.
+- Each result of a read is a class, even if the script treats them alike.
 - A poll on the length of a listing tries every subset of the names.
 - Merging at a barrier needs equal effects, and one order of those after an unsynced change. A leader that writes its
   number multiplies the classes in each step, and so do elections without barriers.

@@ -43,7 +43,7 @@ func (b *footprintBuilder) addAccess(mode record.AccessMode, variable record.Var
 }
 
 func (id ID) getVariable(kind int) record.Variable {
-	return record.Variable{ObjectID: uint64(id), Kind: kind}
+	return record.Variable{ObjectID: uint64(id), Kind: kind, IsContent: kind >= sizeVariable}
 }
 
 func (id ID) getEntryVariable(name string) record.Variable {
@@ -89,7 +89,8 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 	switch in.Operation {
 	case opUnlockEntry, opUnlockMoves, opEndTruncate:
 		b.LockCount = -1
-	case opLockMoves, opSyncAncestor, opWriteIntent, opRemoveInode, opSyncChunk, opRemoveChunk, opSyncServer, opSyncRange:
+	case opLockMoves, opSyncAncestor, opWriteIntent, opRemoveInode:
+	case opSyncChunk, opRemoveChunk, opSyncServer, opSyncRange:
 	case opSyncDirectory, opSyncInode:
 		if b.addAccess(record.ReadAccess, existence); !b.isRefused {
 			b.SyncedID = uint64(in.ID)

@@ -24,6 +24,8 @@ type Variable struct {
 	ObjectID uint64
 	Kind     int
 	Name     string
+	// IsContent is whether the variable is a file's size or data, which decide no error of a read.
+	IsContent bool
 }
 
 // Access is a use of the range of a variable from Start to before End.
@@ -94,4 +96,11 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 // GetCanonicalID returns a number that stands for a Call.FileID in all executions. It requires IsControlled.
 func GetCanonicalID(rank Rank, id uint64) uint64 {
 	return rank.(*tracedRank).recorder.stepper.names.getCanonicalID(id)
+}
+
+// SetDiscardsContent says whether the program discards the sizes and data that rank reads from now on. Such a read
+// commutes with writes. It requires IsControlled.
+func SetDiscardsContent(rank Rank, discardsContent bool) {
+	traced := rank.(*tracedRank)
+	traced.recorder.stepper.ranks[traced.index].discardsContent = discardsContent
 }

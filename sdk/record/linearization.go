@@ -95,7 +95,8 @@ func (l *linearization) selectRank(s *stepper) (index int, isSelected bool) {
 func (l *linearization) continueStep(s *stepper) bool {
 	rank, expected := l.steps[l.currentStep].Rank, l.operationCounts[l.currentStep]
 	actual, pending := s.ranks[rank].operationCount, l.pendingSteps[rank]
-	if !s.isReady[rank] || actual > expected || l.hasRun && len(pending) > 0 && l.operationCounts[pending[0]] == expected {
+	if !s.isReady[rank] || actual > expected ||
+		l.hasRun && len(pending) > 0 && l.operationCounts[pending[0]] == expected {
 		return false
 	}
 	l.hasRun = actual == expected

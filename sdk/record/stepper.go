@@ -43,11 +43,12 @@ type stepper struct {
 
 // steppedRank is the state of one rank in a stepper.
 type steppedRank struct {
-	// operationCount counts the values of tracedRank.operationID that have had a step, of which operationID is the last.
+	// operationCount counts the values of tracedRank.operationID that have had a step. operationID is the last.
 	operationID, operationCount int
 	// retryCount counts the client's retries in that operation.
 	retryCount int
 	progress
+	discardsContent bool
 	// lastStep indexes stepper.steps.
 	lastStep int
 	// dataHash is that of the Data of the call with the index hashedCallCount - 1.
@@ -191,6 +192,11 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 			return nil, err
 		}
 		footprint := s.describeRequest(request, e.responses[index])
+		if s.ranks[rank.index].discardsContent {
+			footprint.Accesses = slices.DeleteFunc(footprint.Accesses, func(access Access) bool {
+				return access.IsContent && access.Mode == ReadAccess
+			})
+		}
 		s.names.addFootprint(s.openStep, footprint)
 		if s.lockCount += footprint.LockCount; s.lockCount == 0 && len(s.openStep.Accesses) > 0 {
 			s.endStep(rank)

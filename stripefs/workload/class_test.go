@@ -120,12 +120,12 @@ def run(io, rank):
 
 func generateScript(random *rand.Rand) string {
 	calls := []string{
-		`io.create("/f")`, `io.create("/g")`, `io.create("/d/f")`, `io.unlink("/f")`, `io.mkdir("/g")`, `io.rmdir("/d")`,
+		`io.create("/f")`, `io.create("/g")`, `io.create("/d/f")`, `io.unlink("/f")`, `io.mkdir("/g")`,
 		`io.rename("/f", "/g")`, `io.rename("/g", "/f")`, `io.rename("/f", "/d/f")`, `io.rename("/d", "/g")`,
 		`io.exists("/g")`, `io.exists("/d/f")`, `io.list_dir("/")`, `io.list_dir("/d")`, `io.fsync_dir("/d")`,
 		`io.size("/f")`, `io.read_file("/f")`, `io.read(file, 0, 3)`, `io.fsync(file)`, `io.fsync_dir("/")`,
 		`io.write(file, 0, "a%d" % rank)`, `io.write(file, 1, "b")`, `io.write(file, 2, str(rank))`,
-		`io.truncate(file, 0)`, `io.truncate(file, 2)`,
+		`io.truncate(file, 0)`, `io.truncate(file, 2)`, `io.rmdir("/d")`,
 	}
 	var lists []any
 	for range 2 {

@@ -17,6 +17,8 @@ type instrumentedScript struct {
 	loops []*loopSite
 	// liveSets has the elements of liveness.calls by their position, and what is live at the start of each function.
 	liveSets map[sourcePosition]liveSet
+	// isDiscarded holds the positions of the calls of contentReadNames whose result has no effect.
+	isDiscarded map[sourcePosition]bool
 	// hasCheckpoint is whether the script may call io.checkpoint, which depends on the rank.
 	hasCheckpoint bool
 }
@@ -49,7 +51,7 @@ type loopSite struct {
 
 // instrumentScript loads s again with hooks.
 func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, error) {
-	instrumented := &instrumentedScript{liveSets: map[sourcePosition]liveSet{}}
+	instrumented := &instrumentedScript{liveSets: map[sourcePosition]liveSet{}, isDiscarded: map[sourcePosition]bool{}}
 	loaded, err := script.LoadRewritten(ctx, s.Source, func(file *syntax.File, predeclared starlark.StringDict) {
 		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook} {
 			predeclared[hook.Name()] = hook
@@ -60,8 +62,11 @@ func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, err
 			switch node := node.(type) {
 			case *syntax.DefStmt:
 				functions, analyses[node] = append(functions, node), analyzeLiveness(node)
+			case *syntax.ExprStmt:
+				instrumented.addDiscardedRead(node.X)
 			case *syntax.Ident:
-				instrumented.hasCheckpoint = instrumented.hasCheckpoint || node.Name == "checkpoint" || node.Name == "getattr"
+				instrumented.hasCheckpoint = instrumented.hasCheckpoint ||
+					node.Name == "checkpoint" || node.Name == "getattr"
 			}
 			return true
 		})
@@ -78,6 +83,23 @@ func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, err
 	}
 	instrumented.run = loaded.GetFunction("run")
 	return instrumented, nil
+}
+
+var contentReadNames = []string{"read", "read_file", "size"}
+
+// addDiscardedRead is called for an expression whose value is discarded. So is then a size that only selects its range.
+func (s *instrumentedScript) addDiscardedRead(expression syntax.Expr) {
+	name, isMethod := strings.CutPrefix(getCalleeName(expression), ".")
+	if !isMethod || !slices.Contains(contentReadNames, name) {
+		return
+	}
+	call := expression.(*syntax.CallExpr)
+	s.isDiscarded[convertPosition(call.Lparen)] = true
+	for _, argument := range call.Args {
+		if getCalleeName(argument) == ".size" {
+			s.addDiscardedRead(argument)
+		}
+	}
 }
 
 // listBlocks returns the blocks of a compound statement, and the expression that precedes them. Any other statement is
@@ -101,7 +123,8 @@ func (s *instrumentedScript) rewriteBlock(block []syntax.Stmt, analysis *livenes
 			s.addLoop(loop, loop.Body, analysis).rewriteFor(loop, analysis.exits[loop], block[index+1:])
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.WhileStmt:
-			block[index] = s.addLoop(loop, loop.Body, analysis).rewriteWhile(loop, analysis.exits[loop], block[index+1:])
+			site := s.addLoop(loop, loop.Body, analysis)
+			block[index] = site.rewriteWhile(loop, analysis.exits[loop], block[index+1:])
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.IfStmt:
 			s.rewriteBlock(loop.True, analysis)
@@ -196,7 +219,8 @@ func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet, rest []syn
 			l.setCounter(name, exit)
 			l.addComparisonHooks(guards)
 			body = append(body, &syntax.ForStmt{
-				For: position, Vars: &syntax.Ident{NamePos: position, Name: name}, X: l.newHookCall(counterHook, position),
+				For: position, Vars: &syntax.Ident{NamePos: position, Name: name},
+				X:    l.newHookCall(counterHook, position),
 				Body: []syntax.Stmt{&syntax.BranchStmt{Token: syntax.PASS, TokenPos: position}},
 			})
 		}
@@ -230,7 +254,8 @@ func (l *loopSite) failsAfterLoop(body, rest []syntax.Stmt) bool {
 
 func mayContinueAfterUse(block []syntax.Stmt, name string) bool {
 	for index, statement := range block {
-		if next, isJump := block[min(index+1, len(block)-1)].(*syntax.BranchStmt); isJump && next.Token == syntax.BREAK {
+		next, isJump := block[min(index+1, len(block)-1)].(*syntax.BranchStmt)
+		if isJump && next.Token == syntax.BREAK {
 			return hasJump(block[index:], syntax.CONTINUE)
 		}
 		header, blocks := listBlocks(statement)
@@ -314,7 +339,7 @@ func listGuards(block []syntax.Stmt, counter string, isUnconditional bool) (guar
 		if isComparison && (leavesLoop || onlyFails(branch.True)) {
 			guards = append(guards, &branch.Cond)
 		}
-		guards = slices.Concat(guards, listGuards(branch.True, counter, false), listGuards(branch.False, counter, false))
+		guards = append(guards, listGuards(slices.Concat(branch.True, branch.False), counter, false)...)
 	}
 	return guards
 }

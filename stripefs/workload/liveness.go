@@ -180,7 +180,8 @@ func (l *liveness) analyzeStatement(statement syntax.Stmt, after liveSet, target
 			return targets[statement.Token]
 		}
 	case *syntax.IfStmt:
-		after = mergeSets(l.analyzeBlock(statement.True, after, targets), l.analyzeBlock(statement.False, after, targets))
+		liveIfTrue := l.analyzeBlock(statement.True, after, targets)
+		after = mergeSets(liveIfTrue, l.analyzeBlock(statement.False, after, targets))
 		uses := findUses(statement.Cond)
 		if onlyFails(statement.True) {
 			for name := range uses {

@@ -46,6 +46,14 @@ func (s *instrumentedScript) dependsOnRank() bool {
 	return !isAnalyzed || live[name] != noUse
 }
 
+// beginMethod is called in the method of io with that name.
+func (t *loopTracker) beginMethod(name string) {
+	record.SetDiscardsContent(t.rank, t.script.isDiscarded[convertPosition(t.thread.DebugFrame(1).Position())])
+	if name == "barrier" {
+		t.declareBarrierState()
+	}
+}
+
 // newHook returns a function that calls run with the innermost iterator of the loop that its first argument names. It
 // returns its last argument if run returns nil, and at the top level of a file.
 func newHook(name string, run func(*loopIterator, starlark.Tuple) starlark.Value) *starlark.Builtin {
@@ -207,7 +215,8 @@ func (l *loopIterator) beginIteration() {
 		value := findLocal(frame, l.site.counter)
 		isComparable = value != nil && starlark.AsInt(value, &l.counter) == nil
 	}
-	if l.state = nil; isComparable && l.site.variables != nil && !l.isCounterUsed && (!l.hasBegun || l.loop.HasSteps()) {
+	l.state = nil
+	if isComparable && l.site.variables != nil && !l.isCounterUsed && (!l.hasBegun || l.loop.HasSteps()) {
 		l.state = l.tracker.encoder.encodeFrame(frame, l.site.variables)
 	}
 	if l.hasBegun {

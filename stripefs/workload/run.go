@@ -127,8 +127,8 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 				const format = "io.%s exceeds the limit of %d io calls in one recording; check for a loop that does not terminate"
 				return nil, record.LimitError{Message: fmt.Sprintf(format, name, maximumCallCount)}
 			}
-			if name == "barrier" {
-				declareBarrierState(thread)
+			if tracker, isTracked := thread.Local(trackerKey).(*loopTracker); isTracked {
+				tracker.beginMethod(name)
 			}
 			defer state.memory.resumeThread(thread)
 			result, err := method.(*starlark.Builtin).CallInternal(thread, positional, keywords)

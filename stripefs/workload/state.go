@@ -155,12 +155,8 @@ func (e *stateEncoder) appendElements(container starlark.Value) {
 
 // declareBarrierState is called in io.barrier. It declares nothing if a caller may have an operand pending, which the
 // interpreter does not expose.
-func declareBarrierState(thread *starlark.Thread) {
-	t, isTracked := thread.Local(trackerKey).(*loopTracker)
-	if !isTracked {
-		return
-	}
-	e := &t.encoder
+func (t *loopTracker) declareBarrierState() {
+	e, thread := &t.encoder, t.thread
 	state := e.encodeState(func() {
 		if t.script.hasCheckpoint {
 			e.data = fmt.Append(e.data, t.rank.GetIndex())

@@ -22,7 +22,8 @@ type Controller struct {
 	history, signature Hash
 	shared             sharedState
 	orderedSteps       []OrderedStep
-	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited or yielded.
+	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited
+	// or yielded.
 	isBlockOpen, mustSwitch bool
 	// hasPreempted is whether a point has ended or skipped a turn.
 	hasPreempted bool
@@ -160,7 +161,7 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		if firstRank = last.Rank; c.mustSwitch || isPreempted {
 			firstRank++
 		}
-		// A woken rank that runs at once can find its next wait idle, which saves the execution that reverses that race.
+		// A woken rank that runs at once can find its next wait idle, which saves the reversal of that race.
 		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
 		case c.task.IsBounded:
 		case wokenRank != none && !c.hasPolled[last.Rank]: // It would run ahead of the waits.
@@ -175,7 +176,8 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 	if rank = c.followBranch(); rank == none {
 		rank = c.selectDefault(isReady, options, firstRank)
 	}
-	if rank != none && c.task.IsRoundRobin && !c.hasPreempted && slices.Contains(c.task.Points, c.getPoint(rank, false)) {
+	if rank != none && c.task.IsRoundRobin && !c.hasPreempted &&
+		slices.Contains(c.task.Points, c.getPoint(rank, false)) {
 		c.hasPreempted, rank = true, c.selectDefault(isReady, options, rank+1)
 	}
 	if rank == none {

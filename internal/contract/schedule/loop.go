@@ -164,8 +164,8 @@ func (c *Controller) eraseSteps(rank, count int) (accesses []Access) {
 	for _, index := range state.steps[stepCount:] {
 		c.steps[index].isErased, accesses = true, append(accesses, c.steps[index].Accesses...)
 	}
-	// The last block of an idle iteration wakes no rank. An earlier one must: the iteration may not be idle if that rank
-	// runs before its last block. So must a block with other steps, which has this end only in this order.
+	// The last block of an idle iteration wakes no rank. An earlier one must: the iteration may not be idle if that
+	// rank runs before its last block. So must a block with other steps, which has this end only in this order.
 	if state.steps[stepCount] > c.getLastNode().firstStep {
 		c.closeBlock()
 	}

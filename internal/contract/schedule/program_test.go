@@ -110,7 +110,8 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 	case addValue:
 		access.Mode, *value = Update, *value+1
 	case skipIfEqual:
-		if rest := p[rank][state.counter+1:]; *value == current.value && len(rest) > 0 && rest[0].operation != enterBarrier {
+		rest := p[rank][state.counter+1:]
+		if *value == current.value && len(rest) > 0 && rest[0].operation != enterBarrier {
 			state.counter++
 		}
 	case awaitValue, awaitEither:

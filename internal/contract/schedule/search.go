@@ -187,7 +187,8 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	}
 	for _, explored := range result.Explored {
 		node := s.Nodes[explored.Node]
-		if node.Blocks, node.Branches = append(node.Blocks, explored.Block), node.Branches[1:]; explored.Node != result.Task.Node {
+		node.Blocks, node.Branches = append(node.Blocks, explored.Block), node.Branches[1:]
+		if explored.Node != result.Task.Node {
 			s.Levels[result.Task.getLevel()].OpenCount--
 		}
 		s.openBranch(explored.Node)

@@ -157,7 +157,8 @@ func TestSerializationDoesNotChangeTheSearch(t *testing.T) {
 			}
 		}
 	}
-	if actual, expected := serialized.GetBound(), direct.GetBound(); actual != expected || expected.PreemptionCount < 0 {
+	actual, expected := serialized.GetBound(), direct.GetBound()
+	if actual != expected || expected.PreemptionCount < 0 {
 		t.Errorf("the bound is %+v, expected %+v with a finished level", actual, expected)
 	}
 }

@@ -11,7 +11,8 @@ import (
 type Task struct {
 	// IsBounded ends blocks only at Points, and where a rank waits or yields.
 	IsBounded bool `cbor:",omitempty"`
-	// IsRoundRobin, with IsBounded, has no Branches: the ranks take turns in ascending order. A point ends or skips a turn.
+	// IsRoundRobin, with IsBounded, has no Branches: the ranks take turns in ascending order.
+	// A point ends or skips a turn.
 	IsRoundRobin bool `cbor:",omitempty"`
 	// Points are sorted by comparePoints.
 	Points []Point `cbor:",omitempty"`
