@@ -78,3 +78,33 @@ func TestGraphHasTheSizesOfASegmentedWrite(t *testing.T) {
 		requireSubset(t, recorded, listRealOutcomes(t, recorded), listContractOutcomes(t, recorded, nil, verified))
 	}
 }
+
+func TestOrderInASectorIsWithdrawnFromAClientThatDelaysAWrite(t *testing.T) {
+	t.Parallel()
+	for _, isDelayed := range []bool{false, true} {
+		run := func(session *stripefs.Session) error {
+			testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
+			client, offsets := session.GetClient(), [][]int64{{0}, {1}}
+			file := testutil.RequireValue(client.LookupPath("/file"))(t)
+			if isDelayed {
+				offsets = [][]int64{{}, {1, 0}}
+			}
+			writeByte := func(offset int64) error {
+				write := record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Offset: offset, Data: []byte("x")}
+				return session.TraceCall(write, func(*record.Call) (err error) {
+					for _, sent := range offsets[offset] {
+						err = errors.Join(err, client.Write(file, write.Data, sent))
+					}
+					return err
+				})
+			}
+			return errors.Join(writeByte(0), writeByte(1))
+		}
+		recorded := stripefstest.Record(t, workload.Options{}, stripefstest.Program{RankCount: 1, Run: run})
+		verified, expected := definition.VerifyGuarantees(recorded), stripefs.DeclareGuarantees(recorded.Servers)
+		if expected.OrdersSector = !isDelayed; verified != expected {
+			t.Errorf("with isDelayed %v, the execution keeps %+v, expected %+v", isDelayed, verified, expected)
+		}
+		requireSubset(t, recorded, listRealOutcomes(t, recorded), listContractOutcomes(t, recorded, nil, verified))
+	}
+}

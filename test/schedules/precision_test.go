@@ -54,6 +54,8 @@ func TestGraphLacksTheOutcomesThatAPromiseExcludes(t *testing.T) {
   io.fsync_dir(["/a/d", "/b"][rank]); io.barrier()`, `io.reached("0") and not io.exists("/b/x")`, nil},
 		"appends": {1, `[io.write(file, 4 * step, "data") for step in range(40)]`,
 			`len(str(io.read_file("/file")).rstrip("\x00")) % 4`, nil},
+		"order in a sector": {1, `[io.write(file, 4 * step, "data") for step in range(40)]`,
+			`"\x00d" in str(io.read_file("/file"))`, func(g *trace.Guarantees) { g.OrdersSector = false }},
 		"synced tail of another rank": {2, `rank or io.write(file, 0, "a"); io.barrier()
   io.write(file, 2 * rank, "bc"); rank and io.fsync(file)`, `io.reached("1") and not io.holds("/file", 2, "bc")`, nil},
 		"ranks share a sector": {64, `io.write(file, 8 * rank, get_record(rank)); io.fsync(file)`,

@@ -33,7 +33,9 @@ func generateDataCall(random *rand.Rand, step int) string {
 	case 2, 3:
 		return "io.fsync(file)"
 	}
-	return fmt.Sprintf(`io.write(file, %d, "%c" * %d)`, offset, 'A'+step, selectValue(random, 10, 10, 40, 50, 200, 4096))
+	unique := string(rune('A' + step))
+	letter := selectValue(random, unique, unique, unique, unique, unique, "o", "\x00")
+	return fmt.Sprintf("io.write(file, %d, %q * %d)", offset, letter, selectValue(random, 10, 10, 40, 50, 200, 4096))
 }
 
 // generateNameCall creates, moves, removes or syncs a file or a directory.

@@ -6,7 +6,7 @@
 //   - each rank's program order, the barriers, and the edges of the class;
 //   - from the beginning of a call to its changes;
 //   - from a change to the end of each sync call that covers it;
-//   - between the changes to one entry, size or sector;
+//   - between the changes to one entry or size;
 //   - between the changes to names whose reordering would leave a moved file without any path.
 //
 // Every other edge comes from a trace.Guarantees, which [VerifyGuarantees] tests on real servers.

@@ -16,7 +16,8 @@ type file struct {
 	// size is sorted by the number of earlier truncates, and then by value, because writes commute.
 	size register
 	// sectors holds the written sectors by their index.
-	sectors map[int64]*sector
+	sectors       map[int64]*sector
+	ordersSectors bool
 	// peakEnd is the largest end of a write.
 	peakEnd int64
 	// pieceSize is the unit of reads. It divides the size of a sector.

@@ -33,10 +33,6 @@ func Build(recorded *trace.Trace, edges []Edge) (*Graph, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, f := range h.files {
-		f.addSectors(h.sectorSize)
-	}
-	h.linkChanges()
 	g, e := &Graph{history: h, comparisons: map[string]guard.Guard{}}, newEncoder(h)
 	if g.Graph, err = persistence.Build(e.encodeTrace(edges)); err != nil {
 		return nil, fmt.Errorf("contract graph: %w", err)

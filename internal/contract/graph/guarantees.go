@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -13,17 +15,17 @@ import (
 // verificationStepBudget limits the solver's steps per value of a register.
 const verificationStepBudget = 1 << 24
 
-// VerifyGuarantees returns those of declared that the names and the sizes keep in every crash of a real execution,
+// VerifyGuarantees returns those of declared that hold in every crash of a real execution,
 // whose graph is that of table. program recovers files. A guarantee that cannot be decided is not in the result.
 func VerifyGuarantees(
 	table *guard.Table, program task.Program, files RecoveredFileSystem, declared trace.Guarantees,
 ) (trace.Guarantees, error) {
-	observed, err := observeRegisters(table, program, files)
-	if err != nil {
-		return trace.Guarantees{}, err
+	v, kept := &verifier{table: table, solver: table.NewSolver()}, trace.Guarantees{}
+	h, err := v.buildHistory(declared)
+	if err == nil {
+		v.observed, err = observeFiles(table, program, files, h)
 	}
-	v, kept := &verifier{table: table, solver: table.NewSolver(), observed: observed}, trace.Guarantees{}
-	if _, err := v.buildHistory(declared); err != nil {
+	if err != nil {
 		return kept, err
 	}
 	kept.AtomicSizes = declared.AtomicSizes && v.hasAtomicSizes()
@@ -34,6 +36,7 @@ func VerifyGuarantees(
 	keepsContract := table.Or(v.listViolations(kept)...).Not()
 	for _, add := range []func(*trace.Guarantees){
 		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
+		func(g *trace.Guarantees) { g.OrdersSector = declared.OrdersSector },
 		func(g *trace.Guarantees) { g.SyncsVisibleCalls = declared.SyncsVisibleCalls },
 		func(g *trace.Guarantees) { g.SyncedRenames = declared.SyncedRenames },
 	} {
@@ -79,7 +82,7 @@ func (v *verifier) hasAtomicSizes() bool {
 		}
 	}
 	var others []guard.Guard
-	for key, cases := range v.observed {
+	for key, cases := range v.observed.registers {
 		for size, condition := range cases {
 			if key.name == "" && size != 0 && !isFinalSize[[2]uint64{key.directoryID, size}] {
 				others = append(others, condition)
@@ -104,18 +107,19 @@ type observedRegister struct {
 
 func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 	for _, id := range slices.Sorted(maps.Keys(h.files)) {
-		registers = append(registers, observedRegister{&h.files[id].size, v.observed[entryKey{id, ""}]})
+		registers = append(registers, observedRegister{&h.files[id].size, v.observed.registers[entryKey{id, ""}]})
+		registers = append(registers, v.listDataRegisters(id, h)...)
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(h.entries), func(a, b entryKey) int {
 		return cmp.Or(cmp.Compare(a.directoryID, b.directoryID), cmp.Compare(a.name, b.name))
 	}) {
-		isAbsent, isReachable := v.observed[entryKey{key.directoryID, ""}][0]
+		isAbsent, isReachable := v.observed.registers[entryKey{key.directoryID, ""}][0]
 		if !isReachable {
 			continue
 		}
 		cases := map[uint64]guard.Guard{}
-		for _, id := range slices.Sorted(maps.Keys(v.observed[key])) {
-			if cases[id] = v.observed[key][id]; id != 0 {
+		for _, id := range slices.Sorted(maps.Keys(v.observed.registers[key])) {
+			if cases[id] = v.observed.registers[key][id]; id != 0 {
 				isAbsent = v.table.And(isAbsent, cases[id].Not())
 			}
 		}
@@ -125,10 +129,74 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 	return registers
 }
 
+// listDataRegisters returns a register for each range of an observed sector in which no extent starts or ends. It
+// adds the order of the extents to their successors.
+func (v *verifier) listDataRegisters(fileID uint64, h *history) (registers []observedRegister) {
+	sizeCases, contents := v.observed.registers[entryKey{fileID, ""}], v.observed.contents[fileID]
+	if len(contents) == 0 {
+		return nil
+	}
+	sizes := slices.Sorted(maps.Keys(sizeCases))
+	isAtLeast := slices.Repeat([]guard.Guard{guard.False}, len(sizes)+1)
+	for index, size := range slices.Backward(sizes) {
+		isAtLeast[index] = v.table.Or(sizeCases[size], isAtLeast[index+1])
+	}
+	for _, index := range slices.Sorted(maps.Keys(contents)) {
+		s, offset := h.files[fileID].sectors[index], index*h.sectorSize
+		for _, e := range s.extents {
+			for _, later := range e.later {
+				e.successors = append(e.successors, later.change)
+			}
+		}
+		if slices.ContainsFunc(s.extents, func(e *extent) bool { return e.isOptional }) {
+			continue // The order of its extents is not known.
+		}
+		bounds := listBounds(s.extents, offset, offset+h.sectorSize)
+		for position, start := range bounds[:len(bounds)-1] {
+			end := bounds[position+1]
+			sizeIndex, _ := slices.BinarySearch(sizes, uint64(end))
+			r, conditions := observedRegister{s.buildRegister(start, end), map[uint64]guard.Guard{}}, map[uint64][]guard.Guard{}
+			for _, observed := range contents[index] {
+				value := hashBytes(observed.data[start-offset : end-offset])
+				conditions[value] = append(conditions[value], observed.condition)
+			}
+			if slices.ContainsFunc(s.tails, func(t *tail) bool { return t.offset <= start }) {
+				delete(conditions, 0)
+			}
+			for _, value := range slices.Sorted(maps.Keys(conditions)) {
+				r.cases[value] = v.table.And(isAtLeast[sizeIndex], v.table.Or(conditions[value]...))
+			}
+			registers = append(registers, r)
+		}
+	}
+	return registers
+}
+
+// buildRegister returns the hashes of what the extents write from start to before end.
+func (s *sector) buildRegister(start, end int64) *register {
+	r := new(register)
+	for _, e := range s.extents {
+		if e.start > start || e.end < end {
+			continue
+		}
+		if r.changes, r.values = append(r.changes, e.change), append(r.values, 0); e.data != nil {
+			r.values[len(r.values)-1] = hashBytes(string(e.data[start-e.start : end-e.start]))
+		}
+	}
+	return r
+}
+
+// hashBytes returns 0 for zeros.
+func hashBytes(data string) uint64 {
+	if data == zeroPage[:len(data)] {
+		return 0
+	}
+	return xxh3.HashString(data) | 1
+}
+
 // listViolations returns, for each value of a register, the crashes that have it after a later change has persisted.
 func (v *verifier) listViolations(guarantees trace.Guarantees) (violations []guard.Guard) {
 	h, _ := v.buildHistory(guarantees) // The error does not depend on guarantees.
-	h.linkChanges()
 	registers := v.listRegisters(h)
 	// A value that a register has had before shows a change only together with the result of the first pass.
 	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil))

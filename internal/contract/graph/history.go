@@ -75,7 +75,6 @@ type history struct {
 	entries   map[entryKey]*entry
 }
 
-// newHistory returns the changes to names and sizes. file.addSectors adds the others.
 func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees) (*history, error) {
 	h := &history{
 		recorded: recorded, guarantees: guarantees, sectorSize: trace.PageSize,
@@ -90,7 +89,7 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 		if c.Name == "mkdir" {
 			h.directories[c.FileID] = &directory{}
 		} else if c.isCreation() {
-			h.files[c.FileID] = &file{directoryID: c.DirectoryID}
+			h.files[c.FileID] = &file{directoryID: c.DirectoryID, ordersSectors: guarantees.OrdersSector}
 		}
 	}
 	for _, c := range h.changingCalls {
@@ -116,6 +115,10 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 	if h.guarantees.OrdersDirectory {
 		h.orderDirectories()
 	}
+	for _, f := range h.files {
+		f.addSectors(h.sectorSize)
+	}
+	h.linkChanges()
 	return h, nil
 }
 

@@ -25,26 +25,41 @@ type RecoveredFileSystem interface {
 
 // observations has the crashes of real servers in which a register has a value, by register and value. The key of
 // a size has no name, and a directory has the size 0. Only reachable registers and present entries have values.
-type observations map[entryKey]map[uint64]guard.Guard
-
-type observer struct {
-	files   RecoveredFileSystem
-	nodes   []fsview.Node
-	indexes map[fsview.Node]string
+type observations struct {
+	registers map[entryKey]map[uint64]guard.Guard
+	// contents has those of some sectors, by file and index. They also cover the crashes that lack the file.
+	contents map[uint64]map[int64][]content
 }
 
-// observeRegisters reads all names and sizes after program, in every crash of table.
-func observeRegisters(table *guard.Table, program task.Program, files RecoveredFileSystem) (observations, error) {
-	o := &observer{files: files, indexes: map[fsview.Node]string{}}
+type content struct {
+	data      string
+	condition guard.Guard
+}
+
+type observer struct {
+	observations
+	declared *history
+	files    RecoveredFileSystem
+	nodes    []fsview.Node
+	indexes  map[fsview.Node]string
+}
+
+// observeFiles reads files after program, in every crash of table: all names and sizes, and the sectors for which
+// declared relies on a guarantee.
+func observeFiles(
+	table *guard.Table, program task.Program, files RecoveredFileSystem, declared *history,
+) (observations, error) {
+	observed := map[entryKey]map[uint64]guard.Guard{}
+	o := &observer{declared: declared, files: files, indexes: map[fsview.Node]string{}}
+	o.registers, o.contents = observed, map[uint64]map[int64][]content{}
 	phase := task.Phase{Name: observationPhase, Keys: []string{o.addNode(files.GetRoot())}, Run: o.runTask}
 	program.Oracle = append(slices.Clip(program.Oracle), phase)
 	// Each value of a register needs its own event.
 	runBudget := explore.DefaultRunBudget + int64(len(table.GetGraph().Trace.Events))
 	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
-	observed := observations{}
 	for _, leaf := range result.Leaves {
 		if leaf.Limit != nil {
-			return nil, leaf.Limit
+			return observations{}, leaf.Limit
 		}
 		if leaf.Failure.Damage != observationPhase {
 			continue // The oracle of the contract reports it.
@@ -61,7 +76,7 @@ func observeRegisters(table *guard.Table, program task.Program, files RecoveredF
 		}
 		observed[key][value] = leaf.Guard
 	}
-	return observed, err
+	return o.observations, err
 }
 
 func (o *observer) addNode(node fsview.Node) (key string) {
@@ -97,7 +112,35 @@ func (o *observer) readValue(context task.Context, key string) (uint64, error) {
 	case node.Kind == disk.Directory:
 		return 0, o.files.SpawnForEachName(context, observationPhase, key+"/", node)
 	default:
+		o.readSectors(context, node)
 		size, err := o.files.OpenFile(node).GetSize(context)
 		return uint64(size), err
 	}
+}
+
+func (o *observer) readSectors(context task.Context, node fsview.Node) {
+	id, opened, sectorSize := o.files.GetFileID(node), o.files.OpenFile(node), o.declared.sectorSize
+	f := o.declared.files[id]
+	if f == nil || o.contents[id] != nil {
+		return
+	}
+	o.contents[id] = map[int64][]content{}
+	for _, index := range f.listSectors(func(_ int64, s *sector) bool {
+		return slices.ContainsFunc(s.extents, (*extent).reliesOnGuarantee)
+	}) {
+		element := opened.GetRange(index*sectorSize, (index+1)*sectorSize)
+		explore.VisitElementResults(context, element, func(data string, err error, condition guard.Guard) {
+			if err == nil {
+				o.contents[id][index] = append(o.contents[id][index], content{data, condition})
+			}
+		})
+	}
+}
+
+// reliesOnGuarantee reports whether e follows from an extent that does not hide it, or from the sync of a rank that
+// has not seen its call return.
+func (e *extent) reliesOnGuarantee() bool {
+	isEarly := func(sync *call) bool { return !e.call.observedOrder.HappensBefore(e.call.End, sync.Begin) }
+	return e.call.group != nil && slices.ContainsFunc(e.call.group.syncs, isEarly) ||
+		slices.ContainsFunc(e.later, func(later *extent) bool { return e.start < later.start || later.end < e.end })
 }

@@ -10,9 +10,10 @@ import (
 const runsPerPiece = 16
 
 // selectPieceSize returns the unit in which reading the whole file costs the fewest runs. A read has a run for each
-// content, and a piece that n ranks write between two barriers has up to 2^n. The result changes no outcome.
+// content, and a piece with n unordered extents has up to 2^n. The result changes no outcome.
 func (f *file) selectPieceSize(sectorSize int64) int64 {
-	shared, writtenLength := f.listSectors(func(_ int64, s *sector) bool { return s.isShared }), int64(0)
+	shared := f.listSectors(func(_ int64, s *sector) bool { return s.isShared || !s.isOrdered && len(s.extents) > 1 })
+	writtenLength := int64(0)
 	for index, s := range f.sectors {
 		writtenLength += s.peakEnd - index*sectorSize
 	}
@@ -34,20 +35,24 @@ func (f *file) selectPieceSize(sectorSize int64) int64 {
 
 func (s *sector) estimateRunCount(pieceSize, sectorSize int64) (runCount float64) {
 	type writers struct {
-		phase  int
-		ranks  map[int32]bool
+		phase int
+		// chains has each rank, and ^index for each call that later ones of its rank do not follow.
+		chains map[int32]bool
 		ranges map[[2]int64]bool
 	}
 	pieces := make([]writers, sectorSize/pieceSize)
-	countContents := func(w *writers) float64 { return math.Exp2(float64(min(len(w.ranks), len(w.ranges), 256))) }
-	for _, e := range s.extents {
+	countContents := func(w *writers) float64 { return math.Exp2(float64(min(len(w.chains), len(w.ranges), 256))) }
+	for index, e := range s.extents {
 		for start, end := range rules.SplitSectors(e.start, e.end, pieceSize) {
 			piece := &pieces[start%sectorSize/pieceSize]
-			if piece.ranks == nil || piece.phase != e.call.phase {
+			if piece.chains == nil || piece.phase != e.call.phase {
 				*piece = writers{e.call.phase, map[int32]bool{}, map[[2]int64]bool{}}
 			}
 			earlierCount := countContents(piece)
-			piece.ranks[e.call.Rank], piece.ranges[[2]int64{start, end}] = true, true
+			if !s.isOrdered && !e.isForcedBefore(s.extents[min(index+1, len(s.extents)-1)].call) {
+				piece.chains[^e.call.index] = true
+			}
+			piece.chains[e.call.Rank], piece.ranges[[2]int64{start, end}] = true, true
 			runCount += countContents(piece) - earlierCount
 		}
 	}

@@ -66,7 +66,7 @@ func (r fileReader) listVisibleExtents(context task.Context, s *sector, start, e
 	relevant := part.extents[:r.countRelevantExtents(context, part)]
 	var tested []*call
 	for _, e := range slices.Backward(relevant) {
-		if e.isOptional || !slices.ContainsFunc(tested, e.call.precedesCall) {
+		if e.isOptional || !s.isOrdered || !slices.ContainsFunc(tested, e.call.precedesCall) {
 			isCovered := func(later *extent) bool { return later.start <= max(e.start, start) && min(e.end, end) <= later.end }
 			if len(tested) > 0 && (slices.ContainsFunc(visible, isCovered) || !branchOn(context, e.getVisibility(r.Table))) {
 				continue

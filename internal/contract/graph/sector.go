@@ -25,6 +25,8 @@ type extent struct {
 type sector struct {
 	extents []*extent
 	tails   []*tail
+	// isOrdered is trace.Guarantees.OrdersSector.
+	isOrdered bool
 	// writtenEnd is the end of the bytes that are written and not truncated, and peakEnd its maximum so far.
 	writtenEnd, peakEnd int64
 	lastTruncate        *call
@@ -113,7 +115,7 @@ func (f *file) addTruncate(c *call, sectorSize int64) {
 func (f *file) extendSector(end, sectorSize int64) *sector {
 	s := f.sectors[(end-1)/sectorSize]
 	if s == nil {
-		s = new(sector)
+		s = &sector{isOrdered: f.ordersSectors}
 		f.sectors[(end-1)/sectorSize] = s
 	}
 	s.writtenEnd, s.peakEnd, f.peakEnd = max(s.writtenEnd, end), max(s.peakEnd, end), max(f.peakEnd, end)
@@ -181,6 +183,7 @@ func (s *sector) appendExtent(c *call, start, end int64, isOptional bool) {
 		switch {
 		case !other.call.precedesCall(c):
 			s.hasConflict = s.hasConflict || max(other.start, start) < min(other.end, end)
+		case !s.isOrdered && (other.start < start || end < other.end):
 		case !other.isOptional && !slices.ContainsFunc(followed, other.call.precedesCall):
 			if followed = append(followed, other.call); !other.isForcedBefore(c) {
 				other.later = append(other.later, added)
