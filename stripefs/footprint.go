@@ -122,16 +122,22 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		b.addRange(record.ReadAccess, size, out.Size, math.MaxInt64)
 	case opExtendSize:
 		b.addAccess(record.ReadAccess, existence)
-		b.addRange(record.UpdateAccess, size, in.Offset, in.Offset+1)
+		mode := record.UpdateAccess
+		if in.Offset == out.Size { // It changes nothing while it follows the extension to that size.
+			mode = record.ReadAccess
+		}
+		b.addRange(mode, size, in.Offset, in.Offset+1)
 	case opBeginTruncate:
 		b.addAccess(record.ReadAccess, existence)
 		b.addAccess(record.WriteAccess, size)
+		b.IsVolatile = in.Offset == out.Size
 	case opReadChunk:
 		b.addRange(record.ReadAccess, chunk, in.Offset, in.Offset+in.Length)
 	case opWriteChunk:
 		b.addRange(record.WriteAccess, chunk, in.Offset, in.Offset+in.Length)
 	case opTrimChunk:
 		b.addAccess(record.WriteAccess, chunk)
+		b.IsVolatile = !out.Created
 	default: // An operation without a case conflicts with every request on its object.
 		b.addAccess(record.WriteAccess, existence)
 		b.addAccess(record.WriteAccess, chunk)

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -44,6 +45,8 @@ type Footprint struct {
 	// ChangedIDs are the objects whose syncs make the request durable, and SyncedID, unless 0, is one that it syncs.
 	ChangedIDs []uint64
 	SyncedID   uint64
+	// IsVolatile is whether no crash can expose the changes, as after a truncate to the present size.
+	IsVolatile bool
 	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.
 	CreatedID    uint64
 	CreatedEntry Variable
@@ -80,10 +83,17 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 		n.creationCounts[location]++
 		n.replacements[footprint.CreatedID] = hashPair(location, n.creationCounts[location])
 	}
+	firstIndex := len(step.Accesses)
 	for _, access := range footprint.Accesses {
 		step.Accesses = append(step.Accesses, schedule.Access{
 			Location: n.getLocation(access.Variable), Mode: access.Mode, Start: access.Start, End: access.End,
 		})
+	}
+	if footprint.IsVolatile {
+		return
+	}
+	if slices.ContainsFunc(step.Accesses[firstIndex:], schedule.Access.IsChange) {
+		step.Effect = schedule.HashChanges(step.Effect, step.Accesses[firstIndex:])
 	}
 	for _, id := range footprint.ChangedIDs {
 		step.ChangedObjects = append(step.ChangedObjects, n.getCanonicalID(id))

@@ -161,10 +161,11 @@ func (s *stepper) endStep(rank *tracedRank) {
 	step, last := *s.openStep, &s.steps[len(s.steps)-1]
 	s.openStep, last.EndEvent = nil, int32(len(rank.recorder.trace.Events))
 	if last.isChange = slices.ContainsFunc(step.Accesses, schedule.Access.IsChange); last.isChange {
-		if s.ranks[rank.index].changeCount++; last.Call != trace.None {
-			step.Effect = s.hashCall(rank, last.Call)
+		s.ranks[rank.index].changeCount++
+		if last.Call != trace.None && step.Effect != (schedule.Hash{}) {
+			call := s.hashCall(rank, last.Call)
+			step.Effect = schedule.HashBytes(append(call[:], step.Effect[:]...))
 		}
-		step.Effect = schedule.HashChanges(step.Effect, step.Accesses)
 	}
 	if s.controller != nil {
 		s.controller.AddStep(step)
