@@ -72,3 +72,34 @@ func TestUnitsOfAContinuationFollowItsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestContinuedBoundedJobSearchesMoreSchedules(t *testing.T) {
+	if testing.Short() {
+		t.Skip("two searches exhaust their budgets")
+	}
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("counter.star", `ranks = 2
+def setup(io):
+    io.create("/counter")
+def run(io, rank):
+    for step in range(8):
+        io.write(io.open("/counter"), io.size("/counter"), str(rank))
+`)
+	runJob := func(arguments ...string) (jobID string, classCount int64) {
+		actual := w.parseReports(w.runCommand(0, append(arguments, "--json")...).stdout, 1)[0]
+		if !actual.Coverage.HasKind(report.ScheduleBound) {
+			t.Fatalf("the coverage is %+v, expected a bound", actual.Coverage)
+		}
+		for _, entry := range actual.Coverage {
+			if entry.Kind == "schedule_classes" {
+				classCount = entry.Count
+			}
+		}
+		return actual.JobID, classCount
+	}
+	jobID, firstCount := runJob("submit", "counter.star")
+	if _, secondCount := runJob("continue", jobID, "--run-budget", "40000"); secondCount <= firstCount {
+		t.Errorf("the continued job has %d classes, expected more than %d", secondCount, firstCount)
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // defaultBudgetFactor multiplies a job's run budget if no flag sets a budget.
@@ -25,7 +26,7 @@ const defaultBudgetFactor = 64
 func newContinueCommand() *cobra.Command {
 	var budgets optionFlags
 	var isDetached bool
-	const short = "Evaluate the unexplorable states of complete jobs with a higher budget"
+	const short = "Evaluate the unexplorable states and further schedules of complete jobs with a higher budget"
 	c := newJobCommand("continue JOB...", short, false, func(c *jobCommand, cluster *connection, output *reporter) error {
 		if err := budgets.validateFlags(); err != nil {
 			return err
@@ -39,7 +40,7 @@ func newContinueCommand() *cobra.Command {
 			switch r := earlier.Report; {
 			case r.Status != report.Complete:
 				fmt.Fprintf(output, "crashcut: job %s is %s; only a complete job is continued\n", r.JobID, r.Status)
-			case len(r.Unexplorable) > 0:
+			case len(r.Unexplorable) > 0 || r.Coverage.HasKind(trace.SelectionLimit):
 				if list.Jobs[index], err = continueJob(c.Context(), cluster, earlier, budgets.Options); err != nil {
 					return fmt.Errorf("job %s: %w", r.JobID, err)
 				}
@@ -53,7 +54,7 @@ func newContinueCommand() *cobra.Command {
 		}
 		return c.reportList(cluster, output, list, true)
 	})
-	c.Long = "Submit a new job for each JOB with unexplorable states, and report all. It takes over what JOB has\n" +
+	c.Long = "Submit a new job for each JOB that a budget has limited, and report all. It takes over what JOB has\n" +
 		fmt.Sprintf("explored, and spreads the rest over the workers. Without a budget flag, the run budget grows %d times.", defaultBudgetFactor)
 	budgets.addBudgetFlags(c.Command)
 	c.reporting.addFlags(c.Command)
@@ -101,7 +102,7 @@ func continueJob(ctx context.Context, cluster *connection, earlier api.Job, requ
 		if err := cluster.UploadBlob(ctx, spec.Continuation, submit.Blob{Content: continuation}); err != nil {
 			return api.Job{}, err
 		}
-	case requested == (job.Options{}):
+	case requested == (job.Options{}) && !earlier.Report.Coverage.HasKind(trace.SelectionLimit):
 		return api.Job{}, fmt.Errorf("its states are unexplorable for the reason %q; pass the budget to raise", earlier.Report.Unexplorable[0].Reason)
 	}
 	results, err := cluster.Submit(ctx, "", []api.Submission{{Name: name, Spec: spec}})

@@ -54,8 +54,19 @@ func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExec
 // HasSelectionLimit reports whether e is a first execution with the coverage SelectionLimit.
 func (e Execution) HasSelectionLimit() bool { return e.hasCoverage(SelectionLimit) }
 
-// StorageExecution is the ScheduleCoverage.Kind for which TestsOnlyStorage holds.
-const StorageExecution = "storage_executions"
+// The ScheduleCoverage.Kind of a first execution with the number of its classes, of a further one that a class has
+// added, and of one for which TestsOnlyStorage holds.
+const (
+	ScheduleClasses  = "schedule_classes"
+	ProgramExecution = "program_executions"
+	StorageExecution = "storage_executions"
+)
+
+// HasContractVerdict reports whether the job of e evaluates the program on the contract graph, and so accounts for the
+// failures that only another schedule or placement has.
+func (e Execution) HasContractVerdict() bool {
+	return slices.ContainsFunc([]string{DeferredExecutions, ScheduleClasses, ProgramExecution, StorageExecution}, e.hasCoverage)
+}
 
 // TestsOnlyStorage reports whether e is a further execution for the file system's layer, in a job that evaluates the program's
 // second crashes on the contract graph.

@@ -170,7 +170,7 @@ func (p *Progress) listErrors() []string {
 
 // describeCoverage returns what the loop has covered, once it has ended.
 func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
-	entries := []trace.ScheduleCoverage{{Kind: "schedule_classes", Text: "classes of schedules that were evaluated", Count: p.ClassCount}}
+	entries := []trace.ScheduleCoverage{{Kind: trace.ScheduleClasses, Text: "classes of schedules that were evaluated", Count: p.ClassCount}}
 	if p.RefutationCount > 0 {
 		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
 		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"context"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
@@ -9,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // firstRecordingKind records the first execution of a large script beside a unit of selectionKind. The argument is the script.
@@ -33,11 +35,11 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	if spec.IsScript {
 		result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MayDefer)
 		mayRecordAgain := recording.NeedsAllExecutions(spec) || recording.RaisesSelectionBudget(spec, stored.First)
-		if result.Children = listFirstUnits(stored); stored.ExecutionCount > 0 && mayRecordAgain {
-			result.Children = []job.Unit{{}}
-		} else if stored.First.IsUnrecorded() {
+		if result.Children = listFirstUnits(stored); stored.First.IsUnrecorded() {
 			selection := selectionKind.NewUnit(selectionArguments{Trace: stored.Hash}, stored.Hash)
 			result.Summary.Recording, result.Children = nil, []job.Unit{firstRecordingKind.NewUnit(spec.Trace, spec.Trace), selection}
+		} else if stored.ExecutionCount > 0 && mayRecordAgain && !stored.First.IsDeferred() {
+			result.Children = []job.Unit{{}}
 		}
 		return result, err
 	}
@@ -60,7 +62,21 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	}
 	result, err := dispatchUnit(ctx, spec, unit, environment)
 	result.Summary.Merge(report.Summary{DeferredError: recording.DescribeMissingExecutions(spec, tracePath)})
+	if lacksScheduleSearch(tracePath) {
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: sdktrace.TestedSchedules})
+	}
 	return result, err
+}
+
+// lacksScheduleSearch reports whether the trace at tracePath has several ranks of a script whose classes were not searched,
+// and does not say so: an earlier release has recorded it, or another build has deferred the search.
+func lacksScheduleSearch(tracePath string) bool {
+	first, err := trace.ReadFileWithoutData(tracePath)
+	statesCoverage := func(entry sdktrace.ScheduleCoverage) bool {
+		return entry.Kind == sdktrace.ScheduleClasses || entry.Kind == sdktrace.ScheduleBound
+	}
+	return err == nil && first.Workload.Main != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
+		len(first.Processes) > len(first.Servers)+1 && !slices.ContainsFunc(first.Execution.Coverage, statesCoverage)
 }
 
 // listFirstUnits returns the children of the unit that has stored the job's trace.

@@ -70,7 +70,8 @@ func executeSelectionUnit(
 		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 	}()
 	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
-	request.Workload.TestsOnlyApplication, request.Workload.RunBudget = arguments.TestsOnlyApplication, spec.Options.RunBudget
+	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
+	recording.ApplyOptions(spec, &request.Workload)
 	if len(arguments.Insertions) > 0 {
 		request.Workload.Files = script.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
 	}
@@ -93,7 +94,7 @@ func executeSelectionUnit(
 	if selected.ExecutionCount == 1 {
 		return result, nil
 	}
-	result.Summary.Recording = &report.Recording{Revision: 1}
+	result.Summary.Recording = &report.Recording{Revision: 2}
 	stored, err := recording.StoreTrace(ctx, spec, environment, request.OutputPath, &result)
 	if stored.ExecutionCount > 0 {
 		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[1:]

@@ -23,6 +23,12 @@ func NeedsAllExecutions(spec job.Spec) bool {
 	return spec.Options.Contract != "" && spec.Options.Contract != selectionContract
 }
 
+// ApplyOptions gives workload the options of spec that select executions.
+func ApplyOptions(spec job.Spec, workload *sdktrace.Workload) {
+	workload.Contract, workload.RunBudget = spec.Options.Contract, spec.Options.RunBudget
+	workload.RetainsAllExecutions = NeedsAllExecutions(spec)
+}
+
 // RaisesSelectionBudget reports whether a budget has limited the recording whose first execution is given, and spec has a higher one.
 func RaisesSelectionBudget(spec job.Spec, first sdktrace.Execution) bool {
 	return spec.Options.RunBudget > explore.DefaultRunBudget && first.HasSelectionLimit()
@@ -34,7 +40,9 @@ func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
 		return nil
 	}
 	first, err := trace.ReadFileWithoutData(tracePath)
-	isOmission := func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.RedundantExecutions }
+	isOmission := func(entry sdktrace.ScheduleCoverage) bool {
+		return entry.Kind == sdktrace.RedundantExecutions || entry.Kind == sdktrace.ScheduleClasses && entry.Count > 1
+	}
 	if err != nil {
 		return nil // The first unit of the execution reports err.
 	}
@@ -56,13 +64,13 @@ func DescribeMissingExecutions(spec job.Spec, tracePath string) string {
 		"check its script instead, or record it with --executions", spec.Options.Contract)
 }
 
-// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with one for its contract and run budget.
-// The result is empty if the job does not need that.
+// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with a deferred first execution.
+// The job then selects the others for its own contract and run budget. The result is empty if the job does not need that.
 func RecordOmittedExecutions(
 	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
 ) (result job.Result, stored StoredTrace, err error) {
 	first := readIncompleteTrace(spec, tracePath)
-	if first == nil {
+	if first == nil || first.Execution.IsDeferred() {
 		return result, stored, nil
 	}
 	client, err := protocol.AcquireTarget(ctx, environment, spec)
@@ -73,9 +81,9 @@ func RecordOmittedExecutions(
 		client.Close()
 		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 	}()
-	request := protocol.RecordRequest{Workload: first.Workload, Servers: first.Servers}
-	request.OutputPath, request.Workload.RetainsAllExecutions = filepath.Join(client.GetDirectory(), traceName), true
-	request.Workload.Contract, request.Workload.RunBudget = spec.Options.Contract, spec.Options.RunBudget
+	request := protocol.RecordRequest{Workload: first.Workload, Servers: first.Servers, MustDefer: true}
+	request.OutputPath = filepath.Join(client.GetDirectory(), traceName)
+	ApplyOptions(spec, &request.Workload)
 	if err := client.RecordWorkload(request); err != nil {
 		return result, stored, err
 	}

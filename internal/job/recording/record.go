@@ -45,10 +45,7 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
 	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath),
-		protocol.RetryVariable+"=1")
-	if !NeedsAllExecutions(spec) {
-		command.Env = append(command.Env, protocol.DeferralVariable+"="+deferral)
-	}
+		protocol.RetryVariable+"=1", protocol.DeferralVariable+"="+deferral)
 	stopMonitor := job.MonitorScratchSpace(directory)
 	err = command.Run()
 	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
