@@ -1,0 +1,45 @@
+# Confirming the failures of the contract graph
+
+## Problem
+
+A failure of the contract graph becomes a finding only if real servers reproduce it. At 71c2008 a heuristic chose the execution: pauses
+before lost calls, the lossy directories apart, and each rotation of the lossy files. A failure that none of those had counted as refuted.
+A prototype of the schedule search missed 3 of 444 broken scripts, all at that step, and dropped unconfirmed failures of 12 night jobs silently.
+
+## Deriving the execution
+
+| option | result |
+| --- | --- |
+| more heuristics for pauses and placements | rejected: it can refute nothing |
+| learn from the persistence graph of a failed attempt which disk call forced the lost one | not built: it needs a map from changes to disk calls for every build, and its refutations would be inferred from single executions |
+| solve for order and placement under declared guarantees | chosen |
+
+The solver builds one candidate, finds the shortest reason for which it forces a lost change, and negates each literal of that reason in
+turn. A literal orders two steps, or puts two locations on one server or apart. It agrees with enumeration of all orders and placements on 3,000
+random problems. A refutation uses only changes that the recorded execution shows as local disk calls on the declared server, so a build that keeps
+names in a log refutes nothing by its journal. A derivation assumes a journal everywhere, which cannot hide a failure.
+
+A failure is confirmed by a new *cause* in the derived execution, and not by its assertion alone, because a user may accept the first cause.
+
+## Dividing the search
+
+Subtrees with their own known causes would retain executions that depend on the division. Confirming against one snapshot per round would repeat
+each confirmation up to 64 times. Instead, the result is that of one sequential loop. Children evaluate its next items in advance, and the join repeats
+an item only if it has a failure and the known causes have changed since. A test compares the trace files of three divisions byte by byte.
+
+## What failed
+
+- Locating a write's sectors with the trace's slice finder missed short payloads. The lost data then seemed to be written by the request for
+  the size, and another rank's `fsync` ran in between. Pieces are now matched by prefix.
+- Under `ext4-writeback` and `posix`, stripefs discards data beyond the synced length, so data must be synced in order to *survive*. Without
+  that guarantee, 6 of the first 10 random workloads on those models had an unresolved failure. Two of those had a cause that named an
+  `fsync`, which has disk calls there but no change in the graph.
+- Keeping only failing executions left the calls of other branches untested in the file system's layer. A class with a new call site is retained.
+- The rules for conflicts also raced a move in each placement, which the mutant `move-unlocks-early` needs. That is now a plan of the file system's layer.
+- Under another contract, the program's calls decide the file system's verdict, so one execution of each class is judged.
+
+## Limits
+
+- A second crash is confirmed once per assertion. Another cause of that assertion, which needs another placement of `run`, appears after the fix.
+- The syncs that surviving data needs are chosen greedily. Several ranks that extend one sector can leave a failure unresolved on the two models above.
+- `continue` repeats the search from its start.
