@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -19,8 +18,6 @@ type segmentID struct {
 	// callSite is zero outside a call. It tells a retry from the call after it, which has the same index.
 	callSite Site
 }
-
-func (id segmentID) getSite() Site { return cmp.Or(id.callSite, id.read.site) }
 
 const segmentsPerPhase = 1 << 32
 
