@@ -23,9 +23,6 @@ const (
 	rankGroupLimit = 16
 )
 
-// initialCounts suffice for most restarts. An evaluation that needs more variables is repeated.
-var initialCounts = variableCounts{steps: 1024, losses: 8192}
-
 // Evaluation holds the pairs of crashes that do not pass.
 type Evaluation struct {
 	// Table has the nodes of the first crashes with their indexes, followed by the variables.
@@ -115,7 +112,7 @@ func evaluatePairs(
 	recorded *trace.Trace, domain guard.Exported, options explore.Options,
 	prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
 ) (*Evaluation, error) {
-	h, counts, earlierWork := newHistory(recorded), initialCounts, explore.Work(0)
+	h, counts, earlierWork := newHistory(recorded), estimateCounts(recorded), explore.Work(0)
 	for {
 		table, added, program, err := prepare(counts)
 		if err != nil {

@@ -10,6 +10,16 @@ import (
 // variableCounts are the numbers of the nodes that describe a second crash.
 type variableCounts struct{ steps, losses int }
 
+// estimateCounts returns enough variables for a restart that repeats recorded twice. An evaluation that needs more is repeated.
+func estimateCounts(recorded *trace.Trace) variableCounts {
+	const spareStepCount, spareLossCount = 256, 2048
+	counts := variableCounts{spareStepCount, spareLossCount}
+	for index := range recorded.Calls {
+		counts.steps, counts.losses = counts.steps+2, counts.losses+2*(1+len(recorded.Calls[index].Data)/trace.PageSize)
+	}
+	return counts
+}
+
 // variables are the nodes that follow those of the first crash: one event, the losses, and then an event and a node per step.
 type variables struct {
 	variableCounts

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// auditedCrashLimit is the number of first crashes per group of ranks after which the audit restarts real servers.
 	auditedCrashLimit = 2
+	// unexploredBudgetDivisor reduces the run budget of a job that cannot pass, and whose pairs would reach the same limit.
+	unexploredBudgetDivisor = 64
 	// secondCrashPrefix precedes the task.LimitError.Reason of a limit that follows the first crash.
 	secondCrashPrefix = "after a second crash, "
 	// unconfirmedReason is that of a failure that no real execution has shown.
@@ -78,6 +81,9 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	var evaluation *secondcrash.Evaluation
 	options, passing := explore.Options{RunBudget: s.runBudget, Ranks: ranks}, s.table.Export([]guard.Guard{s.passing})
+	if s.hasUnexploredCrash {
+		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/unexploredBudgetDivisor)
+	}
 	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
 		return
 	}
@@ -88,6 +94,9 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	s.summary.AddCoverage(explore.ConvertCoverage(evaluation.Coverage)...)
 	candidates, limits := evaluation.ListCandidates()
 	for _, limit := range limits {
+		if s.hasUnexploredCrash {
+			limit = task.LimitError{Reason: "the first crashes are not all explored", Source: scenario.Name}
+		}
 		s.addLimit(task.LimitError{Reason: secondCrashPrefix + limit.Reason, Source: limit.Source}, s.passing)
 	}
 	if len(limits) == 0 {
