@@ -121,6 +121,10 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 		return true
 	}
 	operands := p.table.getTermOperands(int32(f >> 1))
+	if p.table.RefutesEagerly && p.refuteDisjuncts(operands) {
+		p.goalHeads = heads // Propagation may now select the disjunct.
+		return true
+	}
 	index := p.selectDisjunct(operands, int(current.selectedIndex), q)
 	if index < 0 {
 		return p.setDisjunctionConflict(f)
@@ -137,6 +141,17 @@ func (p *cdclSolver) justifyGoal(head *int32, q *query) bool {
 	}
 	current.isJustified, p.justified = true, append(p.justified, f)
 	return p.requireFormula(disjunct)
+}
+
+// refuteDisjuncts applies isRefuted to each disjunct of an ordinary goal, and reports whether that has assigned a literal.
+func (p *cdclSolver) refuteDisjuncts(operands []Guard) bool {
+	trailCount := len(p.trail)
+	for index := 0; index < len(operands) && len(operands) <= maxOrdinaryGoalWidth; index++ {
+		if disjunct := operands[index].Not(); !p.isTrue[disjunct] && !p.isTrue[disjunct.Not()] {
+			p.isRefuted(disjunct)
+		}
+	}
+	return len(p.trail) > trailCount
 }
 
 // selectDisjunct returns the index of a false operand, or else of one that may become false, or -1.

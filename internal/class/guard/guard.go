@@ -51,6 +51,10 @@ type term struct {
 
 // Table owns formulas over one graph. It is not safe for concurrent use.
 type Table struct {
+	// RefutesEagerly makes clause learning test all disjuncts of a goal before it decides on one. That saves a conflict per
+	// sector where a variable selects between two contents, 15 times the time of one restart. It is off because other formulas
+	// gain nothing. Set it for second crashes; see journal/symbolic-second-crashes.md.
+	RefutesEagerly bool
 	// visitCount counts the steps of VisitLiterals and of projections.
 	visitCount int64
 

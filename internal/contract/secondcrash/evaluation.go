@@ -118,6 +118,7 @@ func evaluatePairs(
 		if err != nil {
 			return nil, err
 		}
+		table.RefutesEagerly = true
 		c := &crash{history: h, variables: added, table: table}
 		if len(options.Ranks) > 0 {
 			c.ranks = options.Ranks

@@ -1,8 +1,8 @@
 package lazy
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,15 +13,33 @@ import (
 	"lakemoor.example/crashcut/sdk/fsview"
 )
 
-// A library such as that of io.checkpoint is Go code, which cannot fork. It runs from its start again for each result that
-// it has not seen yet. The evaluator performs only the one call that follows the known results.
+// A library such as that of io.checkpoint is Go code, which can neither fork nor merge. So it has one run per sequence of
+// results, each of which is repeated from its start to learn its next call. The evaluator performs that call once for all
+// runs that make it.
 
-// libraryRun is one path through a library.
+// library returns errors.ErrUnsupported if the stock interpreter has to decide.
+type library func(fsview.Simulator) error
+
+// libraryRun is the path through a library of the states in which condition holds.
 type libraryRun struct {
-	// run returns errors.ErrUnsupported if the stock interpreter has to decide.
-	run     func(fsview.Simulator) error
-	results []fsview.SimulatedResult
-	handles map[int]value
+	condition condition
+	results   []fsview.SimulatedResult
+	// next is the first call without a result. If there is none, err is the result of the library.
+	next *fsview.SimulatedCall
+	err  error
+	// progress is the number of calls that have results, apart from those of cleanupCallNames.
+	progress int
+}
+
+// cleanupCallNames are the calls whose number depends on what a crash has left.
+var cleanupCallNames = []string{"list_dir", "rmdir", "unlink"}
+
+// compareRuns orders runs so that equal calls tend to meet. The order affects no result.
+func compareRuns(a, b libraryRun) int {
+	return cmp.Or(
+		cmp.Compare(slices.Index(cleanupCallNames, b.next.Name), slices.Index(cleanupCallNames, a.next.Name)),
+		cmp.Compare(a.progress, b.progress), cmp.Compare(a.next.Path, b.next.Path),
+	)
 }
 
 // callCheckpoint implements io.checkpoint.
@@ -32,9 +50,9 @@ func (e *evaluator) callCheckpoint(positional []value, keywords []starlark.Tuple
 	return e.forkOnStock(starlark.Tuple(flattenArguments(positional, keywords)), func(stock value) value {
 		operands := stock.(starlark.Tuple)
 		e.abandonWhere(newCondition(!isStock(operands)))
-		return e.continueLibrary(libraryRun{handles: map[int]value{}, run: func(simulate fsview.Simulator) error {
+		return e.callLibrary(func(simulate fsview.Simulator) error {
 			return e.restart.SaveCheckpoint(simulate, operands[:len(positional)], listKeywords(operands[len(positional):]))
-		}})
+		})
 	})
 }
 
@@ -46,61 +64,99 @@ func listKeywords(pairs []value) (keywords []starlark.Tuple) {
 	return keywords
 }
 
-// findNextCall returns the first call of r that has no result, or else the result of the library.
-func (r libraryRun) findNextCall() (next *fsview.SimulatedCall, err error) {
-	remaining := r.results
-	err = r.run(func(call fsview.SimulatedCall) (result fsview.SimulatedResult) {
-		if len(remaining) > 0 {
-			result, remaining = remaining[0], remaining[1:]
-			return result
+// replayLibrary returns the run of called that has results.
+func (e *evaluator) replayLibrary(called library, isSelected condition, results []fsview.SimulatedResult) libraryRun {
+	e.chargeWork(forkWork * (1 + len(results)))
+	run := libraryRun{condition: isSelected, results: results}
+	run.err = called(func(call fsview.SimulatedCall) (result fsview.SimulatedResult) {
+		if len(results) == 0 {
+			run.next = cmp.Or(run.next, &call)
+			return fsview.SimulatedResult{Err: syscall.ECANCELED}
 		}
-		if next == nil {
-			next = &call
+		if !slices.Contains(cleanupCallNames, call.Name) {
+			run.progress++
 		}
-		return fsview.SimulatedResult{Err: syscall.ECANCELED}
+		result, results = results[0], results[1:]
+		return result
 	})
-	return next, err
+	if errors.Is(run.err, errors.ErrUnsupported) {
+		run.next = nil
+	}
+	return run
 }
 
-func (e *evaluator) continueLibrary(r libraryRun) value {
-	e.chargeWork(forkWork * (1 + len(r.results)))
-	next, err := r.findNextCall()
-	switch {
-	case errors.Is(err, errors.ErrUnsupported):
-		return e.abandonFlow()
-	case next == nil && err != nil:
-		return e.raiseError(libraryError{err})
-	case next == nil:
-		return starlark.None
-	}
-	var returned value
-	failure := e.attemptFlow(func() { returned = e.performCall(*next, r.handles[next.Handle]) })
-	continueWith := func(result fsview.SimulatedResult, handles map[int]value) value {
-		return e.continueLibrary(libraryRun{r.run, append(slices.Clip(r.results), result), handles})
-	}
-	return e.forkOnValue(failure, func(failure value) value {
-		if message, hasFailed := failure.(starlark.String); hasFailed {
-			return continueWith(fsview.SimulatedResult{Err: e.restart.errnos[message]}, r.handles)
-		}
-		if next.Name == "create" || next.Name == "open" {
-			handles := maps.Clone(r.handles)
-			handles[next.Handle] = returned
-			return continueWith(fsview.SimulatedResult{}, handles)
-		}
-		return e.forkOnStock(returned, func(stock value) value {
-			var result fsview.SimulatedResult
-			switch stock := stock.(type) {
-			case starlark.Int:
-				kind, _ := asInteger(stock)
-				result.Kind = disk.Kind(kind)
-			case starlark.Bytes:
-				result.Data = string(stock)
-			case starlark.String:
-				result.Names = strings.Split(string(stock), "/")[1:]
+func (e *evaluator) callLibrary(called library) value {
+	runs, handles := []libraryRun{e.replayLibrary(called, always, nil)}, map[int]value{}
+	for {
+		runs = slices.DeleteFunc(runs, func(run libraryRun) bool {
+			if run.next == nil && run.err != nil {
+				e.forkOnCondition(run.condition, func() value {
+					e.abandonWhere(newCondition(errors.Is(run.err, errors.ErrUnsupported)))
+					return e.raiseError(libraryError{run.err})
+				}, returnNone)
 			}
-			return continueWith(result, r.handles)
+			return run.next == nil
 		})
+		if len(runs) == 0 {
+			return starlark.None
+		}
+		var callers, others []libraryRun
+		var conditions []condition
+		next := *slices.MinFunc(runs, compareRuns).next
+		for _, run := range runs {
+			if *run.next == next {
+				callers, conditions = append(callers, run), append(conditions, run.condition)
+			} else {
+				others = append(others, run)
+			}
+		}
+		runs = others
+		e.forkOnCondition(e.Unite(conditions...), func() value {
+			outcomes := listCases(e.attemptCall(next, handles))
+			for _, run := range callers {
+				possible := []int32{0}
+				if len(outcomes) > 1 {
+					possible = e.FilterPossible(append(e.getSolverPath(), run.condition), listConditions(outcomes), 0)
+				}
+				for _, index := range possible {
+					isSelected, result := run.condition, e.convertOutcome(outcomes[index].value)
+					if len(possible) > 1 {
+						isSelected = e.And(isSelected, outcomes[index].condition)
+					}
+					runs = append(runs, e.replayLibrary(called, isSelected, append(slices.Clip(run.results), result)))
+				}
+			}
+			return starlark.None
+		}, returnNone)
+	}
+}
+
+// attemptCall performs call in the flow. Each case of its result is the text of an error, or a tuple with a stock result of performCall.
+func (e *evaluator) attemptCall(call fsview.SimulatedCall, handles map[int]value) value {
+	return e.attemptFlow(func() value {
+		result := e.performCall(call, handles[call.Handle])
+		if call.Name == "create" || call.Name == "open" {
+			handles[call.Handle], result = e.selectValue(e.getSelector(), result, cmp.Or(handles[call.Handle], result)), starlark.None
+		}
+		return e.forkOnStock(result, func(stock value) value { return starlark.Tuple{stock} })
 	})
+}
+
+// convertOutcome converts a case of the result of attemptCall.
+func (e *evaluator) convertOutcome(outcome value) (result fsview.SimulatedResult) {
+	if message, hasFailed := outcome.(starlark.String); hasFailed {
+		return fsview.SimulatedResult{Err: e.restart.errnos[message]}
+	}
+	switch stock := outcome.(starlark.Tuple)[0].(type) {
+	case starlark.Int:
+		kind, _ := asInteger(stock)
+		result.Kind = disk.Kind(kind)
+	case starlark.Bytes:
+		result.Data = string(stock)
+	case starlark.String:
+		result.Names = strings.Split(string(stock), "/")[1:]
+	}
+	return result
 }
 
 // libraryError is an error that io.attempt handles even if it has no errno.

@@ -217,19 +217,19 @@ func (e *evaluator) callForEachInOrder(arguments []value) value {
 
 // callAttempt implements io.attempt.
 func (e *evaluator) callAttempt(function value, positional []value, keywords []starlark.Tuple) value {
-	return e.attemptFlow(func() { e.callValue(function, positional, keywords) })
+	return e.attemptFlow(func() value {
+		e.callValue(function, positional, keywords)
+		return starlark.None
+	})
 }
 
-// attemptFlow returns the text of the error with which raiseError has ended body, or None.
-func (e *evaluator) attemptFlow(body func()) value {
+// attemptFlow returns the text of the error with which raiseError has ended body, or else the result of body.
+func (e *evaluator) attemptFlow(body func() value) value {
 	caller, outer, position := e.frame, e.restart.attemptFrame, e.position
 	defer func() { e.restart.attemptFrame = outer }()
 	attempt := &frame{depth: caller.depth, caller: caller, callPosition: position}
 	e.frame, e.restart.attemptFrame = attempt, attempt
-	result := e.joinFlows(&attempt.returnTarget, func() value {
-		body()
-		return starlark.None
-	})
+	result := e.joinFlows(&attempt.returnTarget, body)
 	e.frame, e.position = caller, position
 	return requireFlow(result)
 }
