@@ -24,7 +24,7 @@ var restartCount = flag.Uint64("restarts", 100, "number of random restart functi
 // describingCheck fails in every state, with the whole file system as its message.
 const describingCheck = `
 def describe_path(io, path):
-    if path == "" or path.endswith("dir"):
+    if path == "" or path.endswith("dir") or path.split("/")[-1].startswith("step-"):
         return [(name, describe_path(io, path + "/" + name)) for name in io.list_dir(path or "/")]
     return io.exists(path), io.size(path), io.read_file(path), io.read_file(path, 2, 3), io.holds(path, 1, "bc"), io.holds(path, 0, "X")
 def report_description(io, description):
@@ -217,5 +217,88 @@ def restart(io):
             io.write(file, io.size("/log"), "row %d\n" % step)`), workload.Options{})
 	if f.findClasses(false, 2048).usesInterpreter {
 		t.Error("the lazy evaluator has abandoned restart in some crashes")
+	}
+}
+
+// listedFilesSource leaves any subset of five files with their data.
+const listedFilesSource = `
+def setup(io):
+    io.mkdir("/dir")
+    io.write(io.create("/a"), 0, "abc")
+    for name in ["b", "a a", "ccc", "\\u00e9", "d"]:
+        io.write(io.create("/dir/" + name), 0, "0")
+def run(io, rank):
+    for name in io.list_dir("/dir"):
+        io.write(io.open("/dir/" + name), 0, "1")
+def store_chunks(io, data):
+    file = io.create("/index")
+    for start in range(0, len(data), 7):
+        io.write(file, start, data[start:start + 7])
+def load_index(io):
+    return str(io.read_file("/index"))
+`
+
+func TestRestartEncodesListingsAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
+	const prologue = `    names = [name for name in reversed(io.list_dir("/dir")) if io.holds("/dir/" + name, 0, "1")]` + "\n    "
+	f := newRestartFixture(t, listedFilesSource)
+	for encoded, decoders := range map[string][]string{
+		`json.encode(names)`: {"json.decode(%s)", "%s.count('c')"},
+		`json.encode({name: [len(names), 1.0, None] for name in names}) + "\n"`: {"json.decode(%s).items()"},
+		`"\n".join(names)`:                         {"%s.splitlines()", "%s.split()", `%s.split("\n")`},
+		`",".join(names) + ",end,"`:                {`%s.split(",")`},
+		`"".join([name + "\n" for name in names])`: {"%s.splitlines()", `%s.split("\n")`},
+		`bytes("[" + "".join(names)) + b"]"`:       {"%s[2:5]"},
+	} {
+		for _, decoder := range decoders {
+			for _, writer := range []string{`io.write(io.create("/index"), 0, %s)`, "store_chunks(io, %s)"} {
+				restart := prologue + fmt.Sprintf(writer+"; store_result(io, "+decoder+")", encoded, "load_index(io)")
+				t.Run(fmt.Sprintf(decoder, fmt.Sprintf(writer, encoded)), func(t *testing.T) {
+					if f.requireAgreement(t, restart, false) {
+						t.Error("the evaluator has abandoned restart")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestRestartResumesALoopAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
+	f := newRestartFixture(t, `
+def setup(io):
+    io.create("/a")
+def run(io, rank):
+    for step in range(4):
+        io.write(io.open("/a"), step, "abcd"[step])
+`)
+	for _, steps := range []string{"range(first, 4)", "(0, 1, 2, 3, 4)[first:]", "range(first, 2 * first)", "range(first, 9, 2)"} {
+		if f.requireAgreement(t, `    first, offset = io.size("/a"), io.size("/a")
+    for step in `+steps+`:
+        io.write(io.open("/a"), offset, str(step) * 2)
+        offset += 1
+        if io.holds("/a", 1, "\x00"):
+            break`, false) {
+			t.Errorf("the evaluator has abandoned the loop over %s", steps)
+		}
+	}
+}
+
+func TestRestartSavesACheckpointAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
+	f := newRestartFixture(t, `
+def setup(io):
+    io.write(io.create("/a"), 0, "abc")
+def run(io, rank):
+    for step in (1, 2):
+        io.checkpoint("/dir", step, "old", keep=1)
+`)
+	for _, call := range []string{
+		`io.checkpoint, "/dir", 2, "new"`, `io.checkpoint, "/dir", 3, "new", layout="shared-file", keep=1`,
+		`io.checkpoint, "/a", 1, ""`, `io.checkpoint, "/dir", 1 + len(io.list_dir("/")), io.read_file("/a")`,
+	} {
+		if f.requireAgreement(t, "    store_result(io, io.attempt("+call+"))", false) {
+			t.Errorf("the evaluator has abandoned %s", call)
+		}
 	}
 }

@@ -31,8 +31,11 @@ type crash struct {
 	*history
 	variables
 	table *guard.Table
-	ranks []int
+	scope
 
+	// cases, unless nil, partition the first crashes for the explorations that replace this one. With needsSingleRanks, one per rank does.
+	cases []task.Condition
+	needsSingleRanks bool
 	hasDependentRanks bool
 	changes           []*changelog.Change
 	losses            []loss
@@ -64,23 +67,35 @@ func (c *crash) TestLoss(lost *changelog.Change, part int64) task.Condition {
 		index = len(c.lossIndexes)
 		c.lossIndexes[key] = index
 	}
-	if c.IsExhausted() {
+	if c.isExhausted() {
 		return task.Never
 	}
-	c.losses = append(c.losses, loss{lost, c.getLossNode(index)})
-	return task.Condition(c.table.NewLiteral(c.getLossNode(index)))
+	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses+index)})
+	return task.Condition(c.table.NewLiteral(c.getLossNode(c.reserved.losses+index)))
 }
 
 // testExecution returns the condition that the call with callIndex has been executed.
 func (c *crash) testExecution(callIndex int) task.Condition {
-	if c.stepCount = max(c.stepCount, callIndex+1); c.IsExhausted() {
+	if c.stepCount = max(c.stepCount, callIndex+1); c.isExhausted() {
 		return task.Never
 	}
-	return task.Condition(c.table.NewLiteral(c.getStepNode(callIndex)))
+	return task.Condition(c.table.NewLiteral(c.getStepNode(c.reserved.steps+callIndex)))
 }
 
-func (c *crash) IsExhausted() bool {
-	return c.stepCount > c.steps || len(c.lossIndexes) > c.variables.losses
+// countUsedVariables includes the reserved ones.
+func (c *crash) countUsedVariables() variableCounts {
+	return variableCounts{c.reserved.steps + c.stepCount, c.reserved.losses + len(c.lossIndexes)}
+}
+
+func (c *crash) isExhausted() bool { return c.countUsedVariables().exceedsCounts(c.variableCounts) }
+
+func (c *crash) IsVoid() bool { return c.isExhausted() || c.cases != nil || c.needsSingleRanks }
+
+// ProposeCases accepts only a single partition, because several would multiply.
+func (c *crash) ProposeCases(partitions [][]task.Condition) {
+	if c.cases, c.needsSingleRanks = nil, len(partitions) > 0 && len(c.ranks) > 1; len(partitions) == 1 && !c.isCase {
+		c.cases = partitions[0]
+	}
 }
 
 // getID returns the trace.Call.FileID of node, or 0 if restart has created it.

@@ -34,7 +34,10 @@ type Evaluation struct {
 	// HasDependentRanks voids the evaluations of all groups of ranks. One for all ranks has to replace them.
 	HasDependentRanks bool
 
-	crash        *crash
+	// crash has the changes and the losses of all explorations.
+	crash *crash
+	program task.Program
+	runBudget int64
 	solverBudget int
 	// passing is the first crashes that are not known to fail alone.
 	passing guard.Guard
@@ -119,34 +122,23 @@ func evaluatePairs(
 			return nil, err
 		}
 		table.RefutesEagerly = true
-		c := &crash{history: h, variables: added, table: table}
-		if len(options.Ranks) > 0 {
-			c.ranks = options.Ranks
-		}
-		setCrash := task.Phase{Name: "second-crash", Keys: []string{""}, Run: func(context task.Context, _ string) error {
-			context.(task.OverlayContext).SetOverlay(c)
-			return nil
-		}}
-		program.Oracle = slices.Insert(selectPhases(program.Oracle), 0, setCrash)
 		roots, err := table.Import(domain)
 		if err != nil {
 			return nil, err
 		}
-		within := explore.Domain{Condition: table.And(roots...)}
-		result, err := explore.FindClassesWithin(table, program, explore.Options{RunBudget: options.RunBudget, SkipsLossSearch: true}, within)
-		if result.Work += earlierWork; err != nil {
+		whole := scope{ranks: append([]int(nil), options.Ranks...), condition: table.And(roots...)}
+		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}, program: program}
+		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
+		e.program.Oracle, e.solverBudget = selectPhases(program.Oracle), int(min(e.runBudget, 1<<30))*solverStepsPerRun
+		used, err := e.exploreScope(whole)
+		if err != nil {
 			return nil, err
 		}
-		if c.IsExhausted() && !c.hasDependentRanks {
-			counts, earlierWork = variableCounts{max(counts.steps, 2*c.stepCount), max(counts.losses, 2*len(c.lossIndexes))}, result.Work
-			continue
+		if e.HasDependentRanks || !used.exceedsCounts(counts) {
+			e.decideLeaves(whole.condition)
+			return e, nil
 		}
-		runBudget := min(cmp.Or(options.RunBudget, explore.DefaultRunBudget), 1<<30)
-		e := &Evaluation{
-			Table: table, Result: result, HasDependentRanks: c.hasDependentRanks, crash: c, solverBudget: int(runBudget) * solverStepsPerRun,
-		}
-		e.decideLeaves(within.Condition)
-		return e, nil
+		counts, earlierWork = variableCounts{max(counts.steps, 2*used.steps), max(counts.losses, 2*used.losses)}, e.Work
 	}
 }
 

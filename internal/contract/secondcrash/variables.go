@@ -10,6 +10,10 @@ import (
 // variableCounts are the numbers of the nodes that describe a second crash.
 type variableCounts struct{ steps, losses int }
 
+func (c variableCounts) exceedsCounts(limits variableCounts) bool {
+	return c.steps > limits.steps || c.losses > limits.losses
+}
+
 // estimateCounts returns enough variables for a restart that repeats recorded twice. An evaluation that needs more is repeated.
 func estimateCounts(recorded *trace.Trace) variableCounts {
 	const spareStepCount, spareLossCount = 256, 2048

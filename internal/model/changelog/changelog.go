@@ -64,6 +64,9 @@ type Crash interface {
 	DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, changes []*Change)
 	// TestLoss returns the free variable which says that one part of change is lost, unless it is durable.
 	TestLoss(change *Change, part int64) task.Condition
-	// IsExhausted reports whether more variables have been requested than exist. The evaluation is then repeated with more.
-	IsExhausted() bool
+	// ProposeCases receives, for each truncate of restart at a position where a scan has stopped, a partition of the first
+	// crashes by that position. It precedes DecideChanges.
+	ProposeCases(partitions [][]task.Condition)
+	// IsVoid reports whether the evaluation will be repeated: by cases, or with more variables than exist.
+	IsVoid() bool
 }

@@ -76,8 +76,8 @@ func (e *evaluator) callDecode(encoded, fallback value) value {
 			converted.isBytes, encoded = false, &converted
 		}
 		if t, isText := encoded.(*text); isText && !t.isBytes {
-			if d := e.findEncodedData(t); d != nil && d.operand != nil {
-				return e.copyDecoded(d.operand)
+			if decoded := e.decodeEncoded(t, fallback); decoded != nil {
+				return decoded
 			}
 			if t = e.narrowText(t); !e.hasFewContents(t) {
 				return e.decodeJSON(t, fallback)

@@ -140,6 +140,20 @@ func (w *segmentWriter) writeJSON(isPresent condition, v value, depth int) {
 	}
 }
 
+// decodeEncoded implements json.decode for a prefix of an encoded list or dict, and returns nil for any other text.
+func (e *evaluator) decodeEncoded(t *text, fallback value) value {
+	d, start := t.findEncodedRange()
+	if d == nil || start != 0 || getContainer(d.operand) == nil {
+		return nil
+	}
+	return e.forkOnCondition(d.getLength().testAtLeast(t.length.maximum+1+d.whitespaceLength), func() value {
+		if fallback == nil {
+			return e.failFlow("json.decode: the input is not valid JSON")
+		}
+		return fallback
+	}, func() value { return e.copyDecoded(d.operand) })
+}
+
 // copyDecoded returns json.decode(json.encode(v)), for a value that writeJSON supports.
 func (e *evaluator) copyDecoded(v value) value {
 	e.chargeWork(conditionWork)

@@ -28,8 +28,9 @@ type encodedData struct {
 	segments []segment
 	// starts has the position of each segment, and lastly the length.
 	starts []number
-	// operand is nil, or the argument of json.encode.
-	operand value
+	// operand is nil, or the argument of json.encode, whose result whitespaceLength bytes follow.
+	operand          value
+	whitespaceLength int64
 	// fields is nil, or the result of split(separator).
 	fields    []guarded
 	separator string
@@ -110,10 +111,17 @@ func (t *text) findEncodedRange() (d *encodedData, start int64) {
 
 // findEncodedData returns nil unless t is a whole encoded string in the flow.
 func (e *evaluator) findEncodedData(t *text) *encodedData {
-	if d, start := t.findEncodedRange(); d != nil && start == 0 && e.simplifyCondition(d.getLength().testAtLeast(t.length.maximum+1)) == never {
+	if d, start := t.findEncodedRange(); d != nil && start == 0 && e.isExcludedInFull(d.getLength().testAtLeast(t.length.maximum+1)) {
 		return d
 	}
 	return nil
+}
+
+// isValidEncodedRange reports whether t is a slice of an encoded string that is known to cut no character.
+func (e *evaluator) isValidEncodedRange(t *text) bool {
+	d, _ := t.findEncodedRange()
+	hasWideCharacter := func(current segment) bool { return !isASCII(current.content) }
+	return d != nil && (!slices.ContainsFunc(d.segments, hasWideCharacter) || e.findEncodedData(t) != nil)
 }
 
 // appendEncodedRange returns the file content after a write of data at offset, if data is the part of an encoded string
@@ -146,7 +154,7 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 	if suffix, _, isString := asString(right); isString {
 		first := operands[0]
 		if strings.Trim(suffix, jsonWhitespace) == "" {
-			joined.operand = first.operand
+			joined.operand, joined.whitespaceLength = first.operand, first.whitespaceLength+int64(len(suffix))
 		}
 		if rest, isSeparated := strings.CutPrefix(suffix, first.separator); first.fields != nil && isSeparated {
 			joined.separator, joined.fields = first.separator, slices.Concat(first.fields, splitStock(always, rest, first.separator))

@@ -128,6 +128,9 @@ func (e *evaluator) mergeOffsets(argument value) number {
 		return offset
 	}
 	if offset := e.encodeExits(cases); offset != nil {
+		if e.restart.log != nil {
+			e.logScannedSize(*offset)
+		}
 		return *offset
 	}
 	stops := map[int64][]condition{}

@@ -122,7 +122,7 @@ func (e *evaluator) transcodeText(t *text, isBytes bool) value {
 	}
 	converted := *t
 	converted.isBytes = isBytes
-	if e.findEncodedData(t) != nil {
+	if e.isValidEncodedRange(t) {
 		return &converted
 	}
 	if start, end := e.findInvalidRange(t); start == end {
