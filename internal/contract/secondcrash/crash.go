@@ -51,6 +51,8 @@ func (c *crash) ReportDependence() { c.hasDependentRanks = true }
 
 func (c *crash) GetSectorSize() int64 { return c.sectorSize }
 
+func (c *crash) OrdersSector() bool { return c.guarantees.OrdersSector }
+
 func (c *crash) ListSizes(oldSize, start, end int64) []int64 {
 	return change.ListSizes(oldSize, start, end, c.guarantees)
 }

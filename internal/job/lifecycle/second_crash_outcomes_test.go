@@ -133,7 +133,9 @@ func TestSecondCrashesIncludeEveryRealOutcome(t *testing.T) {
 		files := trace.Workload{Main: "test.star", Files: map[string][]byte{"test.star": []byte(source)}}
 		loaded := testutil.RequireValue(workload.LoadScript(t.Context(), files))(t)
 		recorded := testutil.RequireValue(workload.Record(t.Context(), loaded, workload.Options{MetadataModel: model, StorageModel: model, SectorSize: 512}))(t)
-		recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
+		if seed%5 > 0 { // The bare contract must include the outcomes too.
+			recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
+		}
 		g, program := testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
 		expected := listRealOutcomes(t, random, g, program)
 		buildPhases := func(contract *graph.Graph) []task.Phase {

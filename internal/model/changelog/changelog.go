@@ -56,6 +56,8 @@ type Crash interface {
 	// ReportDependence voids the evaluation, because other ranks can observe those of GetRanks.
 	ReportDependence()
 	GetSectorSize() int64
+	// OrdersSector is trace.Guarantees.OrdersSector.
+	OrdersSector() bool
 	// ListSizes returns the ascending sizes that a write from start to end gives a file of oldSize.
 	ListSizes(oldSize, start, end int64) []int64
 	// ListWrittenEnds returns the offsets at which the stored data of file may end after the first crash.

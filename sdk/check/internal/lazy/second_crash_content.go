@@ -13,7 +13,7 @@ import (
 // This file builds the content of a file after a second crash. Three things persist independently:
 //
 //   - the size, which is the one after some edit;
-//   - each sector, which holds what it held after some edit;
+//   - each sector, which holds what it held after some edit, or without trace.Guarantees.OrdersSector any subset of the edits;
 //   - the length of the data that a server stores in a sector. If an extension is lost, or a truncate survives, the rest
 //     of the sector reads as zeros whatever it holds.
 
@@ -113,7 +113,15 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 		isKept := e.And(logged.data.IsExecuted, crash.TestLoss(logged.data, start/size-first).Not())
 		isPersisted := e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
 		snapshots[index] = e.readSector(logged.snapshot, start, size)
-		sector = e.spliceTexts(cutWhere(isPersisted.Not(), snapshots[index], 0), sector)
+		changed := snapshots[index]
+		if !crash.OrdersSector() { // The edit may persist without the earlier ones.
+			cutAt := func(t *text, end number) *text { return t.getSubtext(0, end.addConstant(-start)) }
+			if !logged.isTruncate {
+				changed = e.spliceTexts(cutAt(changed, logged.end), sector)
+			}
+			changed = e.spliceTexts(cutAt(sector, logged.start), changed)
+		}
+		sector = e.spliceTexts(cutWhere(isPersisted.Not(), changed, 0), sector)
 	}
 	isOutside := func(offset int64) bool { return offset <= start || offset >= start+size }
 	first, _ := slices.BinarySearch(writtenEnds, start+1)
