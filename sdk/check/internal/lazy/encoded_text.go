@@ -139,12 +139,14 @@ func appendEncodedRange(content *text, offset int64, data *text) *text {
 // concatenateEncoded returns left+right if one is an encoded string, and the other a stock or an encoded one. Otherwise it returns nil.
 func (e *evaluator) concatenateEncoded(left, right value) value {
 	var operands [2]*encodedData
+	var key [2]any
 	isBytes := false
 	for index, operand := range []value{left, right} {
 		if t, isText := operand.(*text); isText {
 			operands[index], isBytes = e.findEncodedData(t), t.isBytes
+			key[index] = operands[index]
 		} else if content, _, isString := asString(operand); isString {
-			operands[index] = &encodedData{segments: []segment{{always, content}}}
+			operands[index], key[index] = &encodedData{segments: []segment{{always, content}}}, operand
 		}
 	}
 	if operands[0] == nil || operands[1] == nil || operands[0].starts == nil && operands[1].starts == nil {
@@ -160,11 +162,13 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 			joined.separator, joined.fields = first.separator, slices.Concat(first.fields, splitStock(always, rest, first.separator))
 		}
 	}
-	result := e.newEncodedText(joined)
-	if t, isText := result.(*text); isText {
-		t.isBytes = isBytes
+	if e.concatenations[key] == nil {
+		e.concatenations[key] = e.newEncodedText(joined)
 	}
-	return result
+	if t, isText := e.concatenations[key].(*text); isText {
+		return &text{isBytes: isBytes, spans: t.spans, length: t.length}
+	}
+	return nil
 }
 
 func splitStock(isPresent condition, content, separator string) (fields []guarded) {

@@ -176,6 +176,8 @@ type evaluator struct {
 	scans          map[scanKey]scanResult
 	overlongClaims map[storedSum]*overlongClaim
 	pureResults    map[pureCall]pureResult
+	// concatenations memoizes concatenateEncoded, so that all slices of one thunk have one source.
+	concatenations map[[2]any]value
 	// listedDirectories has the directory of each entry of listings, and of its complement.
 	listedDirectories map[listedName]fsview.Node
 	// storedFields has the fields of each split by their offset in the file.
@@ -224,6 +226,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
 	e.increments, e.ineffectiveCounts = map[condition]increment{}, map[forkSite]int{}
 	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
+	e.concatenations = map[[2]any]value{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e
