@@ -62,7 +62,8 @@ func (s *Server) describePeers(ctx context.Context, addresses []string) ([]group
 		}
 	}
 	calls.Wait()
-	return slices.DeleteFunc(descriptions, func(d groupDescription) bool { return d.Address == "" }), errors.Join(failures...)
+	descriptions = slices.DeleteFunc(descriptions, func(d groupDescription) bool { return d.Address == "" })
+	return descriptions, errors.Join(failures...)
 }
 
 // getStartObstacle returns why the coordinator has no slot yet.

@@ -22,9 +22,11 @@ const upgradeRemedy = "stop all coordinators, and start them with one release"
 // The methods that coordinators call on each other.
 var (
 	// An envelope may hold a whole snapshot.
-	deliverEnvelopes = peerMethod[[]replication.Envelope, *replication.Envelope]{Name: "deliver-envelopes", RequestLimit: 2 << 30}
-	describeGroup    = peerMethod[api.Empty, groupDescription]{Name: "describe-group"}
-	getLedgerCopy    = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
+	deliverEnvelopes = peerMethod[[]replication.Envelope, *replication.Envelope]{
+		Name: "deliver-envelopes", RequestLimit: 2 << 30,
+	}
+	describeGroup = peerMethod[api.Empty, groupDescription]{Name: "describe-group"}
+	getLedgerCopy = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
 )
 
 // peerHeader identifies the sender of each request and response. Coordinators cooperate only if theirs are equal.
@@ -48,8 +50,10 @@ func (s *Server) getPeerHeader() peerHeader {
 func (s *Server) checkPeerHeader(header peerHeader) error {
 	own := s.getPeerHeader()
 	if header.ProtocolVersion != own.ProtocolVersion || header.LedgerVersion != own.LedgerVersion {
-		return api.NewError(api.Invalid, "the peer runs another release, with the protocol version %d.%d, and %s has %d.%d; %s",
-			header.ProtocolVersion, header.LedgerVersion, s.config.Address, own.ProtocolVersion, own.LedgerVersion, upgradeRemedy)
+		return api.NewError(api.Invalid,
+			"the peer runs another release, with the protocol version %d.%d, and %s has %d.%d; %s",
+			header.ProtocolVersion, header.LedgerVersion,
+			s.config.Address, own.ProtocolVersion, own.LedgerVersion, upgradeRemedy)
 	}
 	if header.ClusterID != own.ClusterID {
 		return api.NewError(api.Invalid, "the peer belongs to the cluster %.32s, and %s to %s",
@@ -78,7 +82,8 @@ func (m peerMethod[Request, Response]) callPeer(
 }
 
 func addPeerMethod[Request, Response any](
-	s *Server, mux *http.ServeMux, method peerMethod[Request, Response], serve func(context.Context, Request) (Response, error),
+	s *Server, mux *http.ServeMux, method peerMethod[Request, Response],
+	serve func(context.Context, Request) (Response, error),
 ) {
 	addMethod(s, mux, method.getMethod(), coordinatorAccess,
 		func(ctx context.Context, request peerMessage[Request]) (response peerMessage[Response], err error) {
@@ -96,7 +101,9 @@ func (s *Server) sendEnvelopes(
 	return deliverEnvelopes.callPeer(ctx, s, address, envelopes)
 }
 
-func (s *Server) receiveEnvelopes(ctx context.Context, envelopes []replication.Envelope) (*replication.Envelope, error) {
+func (s *Server) receiveEnvelopes(
+	ctx context.Context, envelopes []replication.Envelope,
+) (*replication.Envelope, error) {
 	replica := s.replica.Load()
 	if replica == nil {
 		if len(envelopes) > 0 {

@@ -161,7 +161,8 @@ func TestEmptyCoordinatorRejoinsAfterAllItsPeersWereReplaced(t *testing.T) {
 			expectedID += 3
 		}
 		if member.MemberID != expectedID || nodes.ClusterID != c.authority.GetClusterID() {
-			t.Errorf("%s is member %d of the cluster %s, expected %d", member.Address, member.MemberID, nodes.ClusterID, expectedID)
+			t.Errorf("%s is member %d of the cluster %s, expected %d",
+				member.Address, member.MemberID, nodes.ClusterID, expectedID)
 		}
 	}
 }

@@ -184,7 +184,8 @@ func TestRestoreFromDirectoriesTakesTheLatestLedgerAndAnyIntactBlob(t *testing.T
 
 	damaged := newStoppedCluster(t, 1)
 	restoreSummary := damaged.restoreCluster(damaged.nodes, directories[2])
-	if _, summary := damaged.saveBackup(); summary != restoreSummary || summary.LostBlobCount != 1 || summary.JobCount != 2 {
+	_, summary := damaged.saveBackup()
+	if summary != restoreSummary || summary.LostBlobCount != 1 || summary.JobCount != 2 {
 		t.Errorf("the summaries are %+v and %+v, expected 2 jobs and 1 lost blob", restoreSummary, summary)
 	}
 }

@@ -173,7 +173,8 @@ func (c *Config) openLedger() (*replication.Disk, replication.State, error) {
 		return disk, replication.State{}, nil
 	default:
 		err = fmt.Errorf("%s belongs to the coordinator at %s, not to %s; start it at that address, pass that to --replace, "+
-			"or move all coordinators with 'crashcut cluster restore'", c.DataDirectory, state.Members[state.Slot].Address, c.Address)
+			"or move all coordinators with 'crashcut cluster restore'",
+			c.DataDirectory, state.Members[state.Slot].Address, c.Address)
 	}
 	return nil, state, errors.Join(err, disk.Close())
 }

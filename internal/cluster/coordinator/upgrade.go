@@ -65,7 +65,8 @@ func (s *Server) chooseLedger(ctx context.Context) (backup.LedgerCopy, error) {
 	}
 	if latestAddresses := replication.ListAddresses(latest.Members); !slices.Equal(latestAddresses, addresses) {
 		s.announcedMembers.Store(&latest.Members)
-		return own, fmt.Errorf("coordinator %s names the members %v, which have not been asked yet", latest.Origin, latestAddresses)
+		return own, fmt.Errorf("coordinator %s names the members %v, which have not been asked yet",
+			latest.Origin, latestAddresses)
 	}
 	return latest, nil
 }

@@ -200,12 +200,13 @@ func TestReplacedDiskAndEmptyPeersFormNoGroup(t *testing.T) {
 	g.requireMembers("ACD", "ADC")
 	g.startReplacement("E", "C")
 	g.requireMembers("ADE", "ADE")
-	g.nodes["A"], g.nodes["C"] = newTestNode(t, State{Members: founders}), newTestNode(t, State{Slot: 2, Members: founders})
+	g.nodes["A"] = newTestNode(t, State{Members: founders})
+	g.nodes["C"] = newTestNode(t, State{Slot: 2, Members: founders})
 	g.restartNodes("B")
 	g.runTicks("ABC", 10*electionTicks)
 	var violation error
 	if g.nodes["A"].isCurrent {
 		violation = errors.New("A has caught up with the disk of a replaced member")
 	}
-	testutil.ExpectKnownBug(t, "a replaced disk and empty machines at all its peers' addresses fork the cluster", violation)
+	testutil.ExpectKnownBug(t, "a replaced disk and its emptied peers fork the cluster", violation)
 }

@@ -68,7 +68,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// The operator's credential may have been revoked, which must not keep the cluster from serving the others.
-	nodeCredential, err := credentials.ReadFile(filepath.Join(config.DataDirectory, credentials.DirectoryName, credentials.CoordinatorFileName))
+	nodeCredential, err := credentials.ReadFile(
+		filepath.Join(config.DataDirectory, credentials.DirectoryName, credentials.CoordinatorFileName))
 	if err != nil {
 		return err
 	}
