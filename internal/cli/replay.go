@@ -134,6 +134,9 @@ func printReplay(output io.Writer, stored witness.Witness, failures []task.Failu
 	}
 	for _, failure := range failures[:min(len(failures), maximumPrintedFailures)] {
 		fmt.Fprintf(output, "\n  %s\n", render.EscapeText(fmt.Sprintf("This replay found [%s] %s", failure.Layer, findings.DescribeDamage(failure))))
+		if !findings.IsFileCertain(failure) { // It is only the last file that the check has read.
+			failure.File = ""
+		}
 		fields := []render.Field{
 			{Label: "File", Text: render.EscapeText(failure.File)}, {Label: "Damage", Text: failure.Message},
 			{Label: render.ExpectedLabel, Text: failure.Expected}, {Label: render.RecoveredLabel, Text: failure.Recovered},

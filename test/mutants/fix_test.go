@@ -64,8 +64,7 @@ var expectedPatterns = map[string]string{
 }
 
 func requirePattern(t *testing.T, findings []report.Finding, pattern string) {
-	if len(findings) != 1 || findings[0].IsFixVerified ||
-		!strings.HasPrefix(findings[0].Fix, "No sync or barrier helps") || !strings.Contains(findings[0].Fix, pattern) {
+	if len(findings) != 1 || findings[0].IsFixVerified || !strings.Contains(findings[0].Fix, pattern) {
 		t.Errorf("findings %+v, expected one with the untested advice %q", findings, pattern)
 	}
 }

@@ -72,9 +72,13 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 		u.summary.Merge(summarizeLimits(explanation).Summary)
 	}
 	for _, found := range result.Findings {
-		isSame := func(known explain.Category) bool { return known.Finding != nil && known.Finding.ID == found.ID }
-		if slices.ContainsFunc(explanation.Categories, isSame) {
-			u.extendFinding(explanation, report.Finding{ID: found.ID, Assumptions: found.Assumptions})
+		// A restart that calls the faulty code of run repeats its mistake.
+		isRepetition := isRestartFinding(found) && found.Layer == string(task.Application)
+		known := explanation.ListFindings()
+		if index := slices.IndexFunc(known, func(other report.Finding) bool {
+			return other.ID == found.ID || isRepetition && other.CauseID == found.CauseID && !isRestartFinding(other)
+		}); index >= 0 {
+			u.extendFinding(explanation, found.GetContribution(known[index].ID))
 			continue
 		}
 		if found.Crash == nil || len(found.Orderings) == 0 {

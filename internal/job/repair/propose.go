@@ -37,7 +37,7 @@ type Defect struct {
 	// Orderings describes each ordering in terms that no insertion changes.
 	Orderings    []string
 	Requirements []Requirement
-	// Pattern is the untested advice for an ordering that no sync or barrier removes, or empty.
+	// Pattern is the untested advice for an ordering for which no sync or barrier is proposed, or empty.
 	Pattern string
 }
 
@@ -56,6 +56,10 @@ func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *script
 	t := newTimeline(restoreLines(recorded, applied), source)
 	for _, ordering := range found.Orderings {
 		first, second := t.findCall(ordering.First), t.findCall(ordering.Second)
+		if ordering.IsContentWrong {
+			defect.Pattern = found.Fix
+			continue
+		}
 		var requirements []Requirement
 		if first != nil && second != nil {
 			defect.Orderings = append(defect.Orderings, fmt.Sprint(ordering.Kind, t.describeCall(first), t.describeCall(second)))

@@ -24,7 +24,8 @@ const (
 
 // The advice for a finding whose search ends without a working set.
 const (
-	exhaustedAdvice = "No set of syncs and barriers that was tried removes this finding. Make the restart recover from the crash of " +
+	unsuccessfulNote = "No tested sync helped. "
+	exhaustedAdvice  = unsuccessfulNote + "Make the restart recover from the crash of " +
 		"the witness, or write the new content under temporary names, sync it, and publish it with one rename or with a commit marker."
 	revealedFindingNote = "With this change the finding was gone, but another one appeared: %s."
 	inconclusiveNote    = "With this change no state failed for this cause, but some states were unexplorable."
@@ -165,7 +166,10 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		var requirements []Requirement
 		for _, obstacle := range s.listObstacles(current) {
 			if obstacle.Pattern != "" {
-				return solution{failure: obstacle.Pattern}
+				if len(changes) == 0 {
+					return solution{failure: obstacle.Pattern}
+				}
+				return solution{failure: unsuccessfulNote + obstacle.Pattern}
 			}
 			requirements = append(requirements, obstacle.Requirements...)
 		}

@@ -80,9 +80,10 @@ func ListMissingNodes(g *persistence.Graph, x Example, fails func(persistence.Se
 	return missing
 }
 
-// newComparison returns nil unless a restart function can spread the damage of x to other files.
+// newComparison returns nil unless a restart function can spread the damage of x to other files. One that fails
+// has not reached its other files, so their differences are no damage.
 func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
-	if !runsRestart(g.Trace, failure.Layer) {
+	if !runsRestart(g.Trace, failure.Layer) || failure.Damage != checkDamage {
 		return nil
 	}
 	comparison := &report.Comparison{}

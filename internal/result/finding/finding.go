@@ -74,6 +74,8 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	}
 	if result.Fix = formatFixes(orderings); isSiteAtFault(failure, examples[0].Cause) {
 		AttributeToSite(&result, failure)
+	} else {
+		attributeToWrongChange(g, failure, examples[0], &result)
 	}
 	return result
 }

@@ -223,7 +223,7 @@ func TestKindsOfCause(t *testing.T) {
 	}{
 		{g.GetEventNode(events.renameEnd), rename, "if rename is lost after rename returned", "Call fsync_dir on /out and on /run after", []string{"metadata"}},
 		{g.GetEventNode(events.renameEnd), getFirstPersistNode(g, other.rename), "if rename is lost after rename returned", "a barrier must follow", nil},
-		{data, rename, "if a crash comes between write and rename", "No sync or barrier helps: a restart can see the write", nil},
+		{data, rename, "if a crash comes between write and rename", "A restart can see the write", nil},
 		{data + 2, data, "if only part of write persists", "temporary file and rename", []string{"storage"}},
 		{getFirstPersistNode(g, other.rename), data, "if rename persists before write", "a barrier must follow", []string{"storage"}},
 		{rename, NoNode, "after rename, even if the run completes", "no sync removes it", nil},

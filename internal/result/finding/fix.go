@@ -85,7 +85,7 @@ func formatSyncFix(o ordering) string {
 	fix := fmt.Sprintf("Call %s after %s and before %s.", sync, first, deadline)
 	switch {
 	case o.isAcrossRanks():
-		fix += " The two calls are on different ranks, so a barrier must follow the sync."
+		fix += " The two calls are on different ranks, so the second rank must make the sync, or wait for it at a barrier."
 	case !o.isSequenced:
 		fix += " The second call does not wait for the first, so reorder them too."
 	}

@@ -26,7 +26,7 @@ const (
 		"the marker's directory, and delete the old version. The restart must read the directory that the marker names."
 )
 
-// DescribePattern returns the advice for an ordering of the application that no sync or barrier can add.
+// DescribePattern returns the advice for an ordering of the application for which no sync or barrier is proposed.
 func DescribePattern(t *trace.Trace, reported report.Ordering) string {
 	o := ordering{
 		layer:  task.Application,
@@ -39,6 +39,8 @@ func DescribePattern(t *trace.Trace, reported report.Ordering) string {
 	case o.first.event == nil || o.second.event == nil:
 		o.kind = report.Atomicity
 		return formatFix(o)
+	case o.kind != report.Atomicity && o.isAcrossRanks() && o.first.Event < o.second.Event:
+		return formatSyncFix(o)
 	case o.kind != report.Atomicity:
 		o.first, o.second = o.second, o.first
 	}
@@ -54,9 +56,9 @@ func formatPattern(o ordering) string {
 	case o.runsRestart && o.first.Server != "":
 		return formatRestartPattern("after "+first+" and before "+second, selectPattern(o))
 	case o.isWithinOneCall():
-		return fmt.Sprintf("No sync or barrier helps: a crash can leave only part of %s. %s", first, temporaryFilePattern)
+		return fmt.Sprintf("A crash can leave only part of %s. %s", first, temporaryFilePattern)
 	}
-	return fmt.Sprintf("No sync or barrier helps: a restart can see %s without %s. %s", first, second, selectPattern(o))
+	return fmt.Sprintf("A restart can see %s without %s. %s", first, second, selectPattern(o))
 }
 
 func selectPattern(o ordering) string {

@@ -251,6 +251,9 @@ func describeOrdering(ordering report.Ordering, crash *report.Crash) string {
 	case report.Durability:
 		firstRole, secondRole, requirement = "lost", "returned", "the lost operation must persist before the other returns"
 	case report.Atomicity:
+		if ordering.IsContentWrong {
+			ordering.Kind, requirement = "content", "nothing is lost, but the first call leaves a file that the check rejects after the second"
+		}
 	}
 	isFirst := func(lost report.LostRange) bool { return lost.Event == ordering.First.Event }
 	if ordering.Kind == report.Durability && crash != nil && ordering.First.Event >= 0 && !slices.ContainsFunc(crash.Lost, isFirst) {

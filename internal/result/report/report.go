@@ -164,6 +164,8 @@ type Ordering struct {
 	Kind   OrderingKind `json:"kind"`
 	First  Operation    `json:"first"`
 	Second Operation    `json:"second"`
+	// IsContentWrong means that no constraint is missing: First leaves a file in a state that the check rejects after Second.
+	IsContentWrong bool `json:"is_content_wrong,omitempty"`
 	// Crash is a failing crash that shows the ordering, and CrashedServers lose power in it. Both are
 	// nil if the finding's witness shows the ordering.
 	Crash          *Crash   `json:"crash,omitempty"`
