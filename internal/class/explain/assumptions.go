@@ -9,7 +9,6 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
-	"lakemoor.example/crashcut/internal/result/report"
 )
 
 const (
@@ -17,6 +16,8 @@ const (
 	counterexampleLimit = 64
 	// relevanceStepBudget bounds the searches that drop the needless edges of one class.
 	relevanceStepBudget = 100_000
+	// edgeWorkBudget bounds the solver steps and the evaluated operands for one finding, to about a second.
+	edgeWorkBudget = 20_000_000
 )
 
 // edgeKind is equal for the copies of an edge in other ranks and steps.
@@ -34,12 +35,21 @@ type edgeSearch struct {
 	kinds               []edgeKind
 	edges               []finding.Edge
 	counterexampleCount int
+	evaluator           *guard.Evaluator
+	// workLimit is the sum of the step counts of the solver and evaluator at which edgeWorkBudget ends.
+	workLimit int64
 }
 
 // listAssumptions returns report.Finding.Assumptions. Each class of c gets edges of its own, so that the assumption
 // for one file does not hide the failure of another in the same crashes.
 func (e *explainer) listAssumptions(c *cause) []string {
 	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, c.first.failure.Layer)}
+	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget
+	for _, x := range c.examples {
+		if required, trigger := x.Cause.SplitNodes(); required != finding.NoNode {
+			s.addKinds(finding.Edge{Required: s.GetOperation(required), Trigger: s.GetOperation(trigger)})
+		}
+	}
 	for _, class := range c.guards {
 		if !s.excludeClass(class, c.lower) {
 			return []string{assumption.None}
@@ -60,19 +70,23 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 			class = s.applyKind(class, s.kinds[appliedCount], absent, present)
 		}
 		var cube guard.Cube
-		answer := s.solver.Solve(class, s.limitStepBudget(solverStepBudget), &cube)
+		if s.getRemainingWork() <= 0 {
+			return false
+		}
+		answer := s.solver.Solve(class, s.getRemainingWork(), &cube)
 		if answer != guard.Satisfiable || s.counterexampleCount == counterexampleLimit {
 			return answer == guard.Unsatisfiable
 		}
-		if kill, isKill, _ := s.findCube(class, relevanceStepBudget); isKill {
+		if kill := (guard.Cube{}); s.solver.Solve(s.assumeNoLoss(class), relevanceStepBudget, &kill) == guard.Satisfiable {
 			cube = kill
 		}
-		fails := func(crash persistence.Set) bool { return s.table.Evaluate(class, crash) }
-		_, found := finding.Explain(s.graph, buildCrash(s.graph, cube), fails)
-		required, trigger := found.First, found.Second
-		if found.Kind == report.Atomicity {
-			required, trigger = trigger, required
+		fails := func(crash persistence.Set) bool {
+			s.evaluator.SetPair(crash.Contains)
+			s.evaluator.StepCount += int64(s.graph.GetNodeCount() / 8)
+			return s.evaluator.EvaluateFormula(class)
 		}
+		_, found := finding.Explain(s.graph, buildCrash(s.graph, cube), fails)
+		required, trigger := found.SplitNodes()
 		if required == finding.NoNode { // The failure lasts to the end of the trace.
 			return false
 		}
@@ -82,10 +96,21 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 		}
 		isComplete := s.table.And(s.listLiterals(append(slices.Clip(absent[edge.Required]), required))...)
 		class, s.edges = s.table.And(class, s.table.Or(isTriggered.Not(), isComplete)), append(s.edges, edge)
+		s.addKinds(edge)
+	}
+}
+
+// addKinds adds the kind of edge, and those that tie the earlier parts of the same update to its trigger.
+func (s *edgeSearch) addKinds(edge finding.Edge) {
+	for _, edge.Required = range s.ListUpdate(edge) {
 		if kind := s.getKind(edge); !slices.Contains(s.kinds, kind) {
 			s.kinds = append(s.kinds, kind)
 		}
 	}
+}
+
+func (s *edgeSearch) getRemainingWork() int {
+	return int(s.workLimit - s.table.GetSolverStepCount() - s.evaluator.StepCount)
 }
 
 func (s *edgeSearch) getKind(edge finding.Edge) edgeKind {
@@ -126,7 +151,7 @@ func (s *edgeSearch) listLiterals(nodes []persistence.Node) (literals []guard.Gu
 // applyKind returns class without the crashes that violate an edge of kind between its literals.
 func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present literalGroups) guard.Guard {
 	conjuncts, triggers := []guard.Guard{class}, present.listOperations(kind.trigger)
-	stepLimit := s.table.GetSolverStepCount() + relevanceStepBudget
+	stepLimit := s.table.GetSolverStepCount() + int64(min(relevanceStepBudget, s.getRemainingWork()-edgeWorkBudget/2))
 	for _, required := range absent.listOperations(kind.required) {
 		for _, trigger := range s.selectTriggers(kind, required, triggers) {
 			violation := s.table.And(s.listLiterals(absent[required])...).Not()

@@ -72,11 +72,13 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 		u.summary.Merge(summarizeLimits(explanation).Summary)
 	}
 	for _, found := range result.Findings {
-		// A restart that calls the faulty code of run repeats its mistake.
+		// A restart that calls the faulty code of run for the same files repeats its mistake.
 		isRepetition := isRestartFinding(found) && found.Layer == string(task.Application)
 		known := explanation.ListFindings()
 		if index := slices.IndexFunc(known, func(other report.Finding) bool {
-			return other.ID == found.ID || isRepetition && other.CauseID == found.CauseID && !isRestartFinding(other)
+			isFurther := func(file string) bool { return !slices.Contains(other.Files, file) }
+			return other.ID == found.ID || isRepetition && other.CauseID == found.CauseID && !isRestartFinding(other) &&
+				!slices.ContainsFunc(found.Files, isFurther)
 		}); index >= 0 {
 			u.extendFinding(explanation, found.GetContribution(known[index].ID))
 			continue

@@ -94,7 +94,7 @@ func TestFindAdvice(t *testing.T) {
 		},
 		"a sync uncovers a missing atomicity": {func(s *simulatedTrial) {
 			_ = s.addDefectUnless("a", newDefect("x", "a")) || s.addDefectUnless("z", Defect{ID: "y", Pattern: "rename"})
-		}, map[string]string{"x": "untested rename"}, 1},
+		}, map[string]string{"x": "untested No tested sync helped. rename"}, 1},
 		"unexplorable states verify nothing": {func(s *simulatedTrial) {
 			s.IsPartial = !s.addDefectUnless("a", newDefect("x", "a"))
 		}, map[string]string{"x": "untested a" + inconclusiveNote}, 1},

@@ -21,7 +21,7 @@ const maximumMissingTestCount = 64
 // buildRepairedCrash returns the nearest crash to the witness without its cause: it loses nothing, and completes the missing call.
 func buildRepairedCrash(g *persistence.Graph, x Example) persistence.Set {
 	repaired := x.Witness
-	if missing, _ := x.Cause.splitNodes(); missing != NoNode && !isLost(g, x.Witness, missing) {
+	if missing, _ := x.Cause.SplitNodes(); missing != NoNode && !isLost(g, x.Witness, missing) {
 		repaired = addNodes(g, repaired, missing)
 		if call := GetCall(g, task.Application, missing); call != nil && call.End != trace.None {
 			repaired = addNodes(g, repaired, g.GetEventNode(call.End))
@@ -33,7 +33,7 @@ func buildRepairedCrash(g *persistence.Graph, x Example) persistence.Set {
 // buildSmallestWitness returns the earliest crash that has the present node of cause, and loses only the missing one.
 func buildSmallestWitness(g *persistence.Graph, cause Cause) persistence.Set {
 	crash := g.NewSet()
-	missing, present := cause.splitNodes()
+	missing, present := cause.SplitNodes()
 	if present != NoNode {
 		crash = addNodes(g, crash, present)
 	}
@@ -43,8 +43,8 @@ func buildSmallestWitness(g *persistence.Graph, cause Cause) persistence.Set {
 	return crash
 }
 
-// splitNodes returns the node that a witness lacks, and the one that it has.
-func (c Cause) splitNodes() (missing, present persistence.Node) {
+// SplitNodes returns the node that a witness lacks, and the one that it has.
+func (c Cause) SplitNodes() (missing, present persistence.Node) {
 	if c.Kind == report.Atomicity || c.First == NoNode {
 		return c.Second, c.First
 	}
@@ -91,7 +91,7 @@ func newComparison(g *persistence.Graph, failure task.Failure, x Example) *repor
 		comparison.References = append(comparison.References, g.EncodeCrash(repaired))
 	}
 	// A later crash also has newer versions of intact files.
-	missing, _ := x.Cause.splitNodes()
+	missing, _ := x.Cause.SplitNodes()
 	if nodes := slices.Collect(x.Witness.GetNodes()); len(nodes) > 0 && (missing == NoNode || !isLost(g, x.Witness, missing)) {
 		comparison.References = append(comparison.References, g.EncodeCrash(removeNodes(g, x.Witness, nodes[len(nodes)-1])))
 	}
@@ -190,7 +190,7 @@ func newDamage(g *persistence.Graph, failures []task.Failure, dependencies []per
 
 func (d *damage) addExample(x Example) {
 	g := d.graph
-	missing, present := x.Cause.splitNodes()
+	missing, present := x.Cause.SplitNodes()
 	lost := (&shrinker{graph: g, witness: x.Witness}).listRootLostNodes() // The shrinker has persisted all that the failure does not need.
 	nodes := slices.Concat([]persistence.Node{missing}, x.Missing, lost, d.listPendingCreations(x))
 	isVisited := map[MissingSync]bool{}
@@ -218,7 +218,7 @@ func (d *damage) addExample(x Example) {
 // witness and that call. The missing call implies those creations, so no guard shows whether the failure depends on them.
 func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
 	g := d.graph
-	missing, _ := x.Cause.splitNodes()
+	missing, _ := x.Cause.SplitNodes()
 	last := GetCall(g, task.Application, missing)
 	if last == nil || isLost(g, x.Witness, missing) {
 		return nil

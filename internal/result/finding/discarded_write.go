@@ -14,7 +14,7 @@ import (
 // unsynced append even if it has persisted. The witness then loses nothing, although a sync is missing.
 func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Example) Cause {
 	t := g.Trace
-	missing, present := x.Cause.splitNodes()
+	missing, present := x.Cause.SplitNodes()
 	deadline, repair := GetCall(g, failure.Layer, present), GetCall(g, failure.Layer, missing)
 	if failure.Layer != task.Application || deadline == nil ||
 		!slices.ContainsFunc(t.Servers, func(server trace.Server) bool { return persistence.ExposesStaleData(server.Model) }) ||

@@ -147,6 +147,18 @@ func (x *OperationIndex) GetRelation(edge Edge) assumption.Relation {
 	return assumption.Before
 }
 
+// ListUpdate returns edge.Required, after the changes that its process makes to its file since edge.Trigger.
+func (x *OperationIndex) ListUpdate(edge Edge) (changes []*Operation) {
+	last := edge.Required
+	for _, o := range x.orderedChanges {
+		if o.Nodes[0] < last.Nodes[0] && o.Process == last.Process && o.side.Path == last.side.Path &&
+			x.GetRelation(Edge{o, edge.Trigger}) == assumption.AtomicWith {
+			changes = append(changes, o)
+		}
+	}
+	return append(changes, last)
+}
+
 // HasEdge reports whether the graph orders all of required before trigger already.
 func (x *OperationIndex) HasEdge(required []persistence.Node, trigger persistence.Node) bool {
 	return !slices.ContainsFunc(required, func(node persistence.Node) bool { return !x.graph.Precedes(node, trigger) })

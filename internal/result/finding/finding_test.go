@@ -222,10 +222,10 @@ func TestKindsOfCause(t *testing.T) {
 		expectedCrashedServers []string
 	}{
 		{g.GetEventNode(events.renameEnd), rename, "if rename is lost after rename returned", "Call fsync_dir on /out and on /run after", []string{"metadata"}},
-		{g.GetEventNode(events.renameEnd), getFirstPersistNode(g, other.rename), "if rename is lost after rename returned", "a barrier must follow", nil},
+		{g.GetEventNode(events.renameEnd), getFirstPersistNode(g, other.rename), "if rename is lost after rename returned", "wait for it at a barrier", nil},
 		{data, rename, "if a crash comes between write and rename", "A restart can see the write", nil},
 		{data + 2, data, "if only part of write persists", "temporary file and rename", []string{"storage"}},
-		{getFirstPersistNode(g, other.rename), data, "if rename persists before write", "a barrier must follow", []string{"storage"}},
+		{getFirstPersistNode(g, other.rename), data, "if rename persists before write", "wait for it at a barrier", []string{"storage"}},
 		{rename, NoNode, "after rename, even if the run completes", "no sync removes it", nil},
 		{NoNode, rename, "if a crash comes before rename", "The initial disks fail", nil},
 		{NoNode, NoNode, "at every crash point", "needs no crash", nil},

@@ -85,7 +85,7 @@ func (c *checker) getReference(submission Submission) Result {
 		isUsed[found.ID] = true
 	}
 	for index, found := range findings {
-		found.Files = slices.Sorted(slices.Values(slices.Concat(found.Files, addedFiles[submission.Workload])))
+		found.Files = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Files, addedFiles[submission.Workload]))))
 		findings[index].Files = found.Files
 		isReplacement := func(next report.Finding) bool {
 			return found.Layer == string(task.Application) && !isUsed[next.ID] && next.FailedStates.String() == found.FailedStates.String() &&

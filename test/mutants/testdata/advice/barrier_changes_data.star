@@ -1,4 +1,4 @@
-# Advice: No set of syncs and barriers
+# Advice: No tested sync helped
 # After a barrier, rank 1 would copy other bytes of the same length.
 ranks = 2
 
