@@ -28,3 +28,7 @@ It covers the recorded executions and restarts, not the schedules that were eval
 ## `fixed`
 Comparing the code without its sync statements missed the fix `save(io, sync = True)`. Comparing the calls of the first execution
 cannot see a sync in `restart`. Either now suffices.
+
+## Cost
+On the 33 failing scripts of earlier wrong answers, 31 got rules for all findings or had none. One fails without a crash. In the other, 16 ranks
+rewrite 96 files that one assertion reads in turn: its search reached 5,763 edges, so each finding now has a budget of about a second.
