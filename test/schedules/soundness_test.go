@@ -40,7 +40,8 @@ func TestGraphOfAnExecutionHasItsOutcomes(t *testing.T) {
 	t.Parallel()
 	runOnRandomScripts(t, func(t *testing.T, source string, options workload.Options) (outcomeCount int) {
 		for index, recorded := range recordScript(t, source, options) {
-			outcomes, declared := listRealOutcomes(t, recorded), listDeclaredOutcomes(t, recorded, nil)
+			outcomes := listRealOutcomes(t, recorded)
+			declared := listContractOutcomes(t, recorded, nil, definition.VerifyGuarantees(recorded))
 			requireSubset(t, recorded, outcomes, declared)
 			if outcomeCount += len(outcomes); index == 0 && len(declared) < 500 {
 				requireSubset(t, recorded, declared, listContractOutcomes(t, recorded, nil, trace.Guarantees{}))
