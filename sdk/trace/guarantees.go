@@ -8,7 +8,7 @@ type Guarantees struct {
 	// OrdersDirectory means that the changes to the names in one directory, and to the sizes of the files that were
 	// created in it, persist in the order of their calls.
 	OrdersDirectory bool `cbor:",omitempty"`
-	// OrdersSector means that the writes and truncates of one sector persist in the order of their calls.
+	// OrdersSector means that the changes to one sector persist atomically, and in the order of their calls.
 	OrdersSector bool `cbor:",omitempty"`
 	// SyncsVisibleCalls means that a call counts as returned for a rank that has seen its last change.
 	SyncsVisibleCalls bool `cbor:",omitempty"`

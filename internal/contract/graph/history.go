@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path"
@@ -110,6 +111,9 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 		slices.Sort(d.names)
 	}
 	for _, f := range h.files {
+		slices.SortStableFunc(f.calls, func(a, b *call) int {
+			return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.getSender().effectTime, b.getSender().effectTime))
+		})
 		f.addSizes(h.guarantees)
 	}
 	if h.guarantees.OrdersDirectory {

@@ -125,9 +125,7 @@ func (o *observer) readSectors(context task.Context, node fsview.Node) {
 		return
 	}
 	o.contents[id] = map[int64][]content{}
-	for _, index := range f.listSectors(func(_ int64, s *sector) bool {
-		return slices.ContainsFunc(s.extents, (*extent).reliesOnGuarantee)
-	}) {
+	for _, index := range f.listSectors(func(_ int64, s *sector) bool { return s.reliesOnGuarantee() }) {
 		element := opened.GetRange(index*sectorSize, (index+1)*sectorSize)
 		explore.VisitElementResults(context, element, func(data string, err error, condition guard.Guard) {
 			if err == nil {
@@ -137,10 +135,12 @@ func (o *observer) readSectors(context task.Context, node fsview.Node) {
 	}
 }
 
-// reliesOnGuarantee reports whether e follows from an extent that does not hide it, or from the sync of a rank that
-// has not seen its call return.
-func (e *extent) reliesOnGuarantee() bool {
-	isEarly := func(sync *call) bool { return !e.call.observedOrder.HappensBefore(e.call.End, sync.Begin) }
-	return e.call.group != nil && slices.ContainsFunc(e.call.group.syncs, isEarly) ||
-		slices.ContainsFunc(e.later, func(later *extent) bool { return e.start < later.start || later.end < e.end })
+// reliesOnGuarantee reports whether the extents of s have different ranges, or one is forced by the sync of a rank
+// that has not seen its call return.
+func (s *sector) reliesOnGuarantee() bool {
+	return slices.ContainsFunc(s.extents, func(e *extent) bool {
+		isEarly := func(sync *call) bool { return !e.call.observedOrder.HappensBefore(e.call.End, sync.Begin) }
+		return e.start != s.extents[0].start || e.end != s.extents[0].end ||
+			e.call.group != nil && slices.ContainsFunc(e.call.group.syncs, isEarly)
+	})
 }

@@ -43,9 +43,11 @@ type call struct {
 	completionTime int32
 	// effectTime orders the calls that do not commute, and dataTime the writes among them.
 	effectTime, dataTime int32
-	// firstDataTime is the time of the first disk write of a write.
+	// flush, for a write that the client has buffered, is the later call that has sent its data.
+	flush *call
+	// firstDataTime is the time of the first disk write of the call.
 	firstDataTime int32
-	// writeTimes has the time of the last disk write of a write, by server.
+	// writeTimes has the time of the last disk write of the call, by server.
 	writeTimes map[int32]int32
 
 	hasChildren bool
@@ -106,16 +108,40 @@ func locateCalls(recorded *trace.Trace) []call {
 			c.addServerEvent(event, time)
 		}
 	}
+	linkFlushes(calls)
 	return calls
 }
+
+// linkFlushes sets the flush of each write without a disk write: the next call of its rank that has one, and acts on
+// its file or on none.
+func linkFlushes(calls []call) {
+	buffered := map[int32][]*call{}
+	for index := range calls {
+		c := &calls[index]
+		switch {
+		case c.writeTimes != nil || c.isTruncate():
+			buffered[c.Rank] = slices.DeleteFunc(buffered[c.Rank], func(write *call) bool {
+				if c.FileID == 0 || c.FileID == write.FileID {
+					write.flush = c
+				}
+				return write.flush != nil
+			})
+		case c.Name == "write" && !c.isSetup():
+			buffered[c.Rank] = append(buffered[c.Rank], c)
+		}
+	}
+}
+
+// getSender returns the call whose times are those of the effect of c on the servers.
+func (c *call) getSender() *call { return cmp.Or(c.flush, c) }
 
 // addServerEvent advances the times of c. A call on names takes effect with its last change. One on a file does with
 // its last request, because it may change no disk, and a write that overlaps a truncate is repeated.
 func (c *call) addServerEvent(event *trace.Event, time int32) {
-	if c.changesFile() && event.Op == trace.Receive || event.Op.IsDiskCall() && !event.Op.IsSync() {
+	if event.Op == trace.Receive && !c.changesName() || event.Op.IsDiskCall() && !event.Op.IsSync() {
 		c.effectTime = time
 	}
-	if c.Name == "write" && event.Op == trace.Write {
+	if event.Op == trace.Write {
 		if c.writeTimes == nil {
 			c.writeTimes, c.firstDataTime = map[int32]int32{}, time
 		}

@@ -36,7 +36,7 @@ func (f *file) selectPieceSize(sectorSize int64) int64 {
 func (s *sector) estimateRunCount(pieceSize, sectorSize int64) (runCount float64) {
 	type writers struct {
 		phase int
-		// chains has each rank, and ^index for each call that later ones of its rank do not follow.
+		// chains has each rank, and ^index for each extent that later ones of its rank do not follow.
 		chains map[int32]bool
 		ranges map[[2]int64]bool
 	}
@@ -50,7 +50,7 @@ func (s *sector) estimateRunCount(pieceSize, sectorSize int64) (runCount float64
 			}
 			earlierCount := countContents(piece)
 			if !s.isOrdered && !e.isForcedBefore(s.extents[min(index+1, len(s.extents)-1)].call) {
-				piece.chains[^e.call.index] = true
+				piece.chains[^int32(index)] = true
 			}
 			piece.chains[e.call.Rank], piece.ranges[[2]int64{start, end}] = true, true
 			runCount += countContents(piece) - earlierCount

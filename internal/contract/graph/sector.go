@@ -52,14 +52,19 @@ func (f *file) listAttempts() (attempts []attempt) {
 			writes, truncates = append(writes, nil), append(truncates, c)
 			continue
 		}
-		last := len(truncates)
-		writes[last] = append(writes[last], attempt{c, min(c.dataTime, c.effectTime), false})
-		for index := last - 1; index >= 0 && c.writeTimes != nil && c.firstDataTime < truncates[index].effectTime; index-- {
-			writes[index] = append(writes[index], attempt{c, c.firstDataTime, true})
+		first, last, sent := len(truncates), len(truncates), c.getSender()
+		for first > 0 && sent.writeTimes != nil && sent.firstDataTime < truncates[first-1].effectTime {
+			first--
 		}
+		for index := first; first < last && index <= last; index++ {
+			writes[index] = append(writes[index], attempt{c, sent.firstDataTime, true})
+		}
+		writes[last] = append(writes[last], attempt{c, min(sent.dataTime, sent.effectTime), false})
 	}
 	for index, unsorted := range writes {
-		slices.SortStableFunc(unsorted, func(a, b attempt) int { return cmp.Compare(a.time, b.time) })
+		slices.SortStableFunc(unsorted, func(a, b attempt) int {
+			return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.time, b.time))
+		})
 		if attempts = append(attempts, unsorted...); index < len(truncates) {
 			attempts = append(attempts, attempt{call: truncates[index]})
 		}
@@ -106,7 +111,7 @@ func (f *file) addTruncate(c *call, sectorSize int64) {
 		return s.writtenEnd > start || s.peakEnd > start && !s.lastTruncate.precedesCall(c)
 	}) {
 		s, start := f.sectors[index], max(c.Offset, index*sectorSize)
-		s.appendExtent(c, start, (index+1)*sectorSize, false)
+		s.appendExtents(c, start, (index+1)*sectorSize, false)
 		s.writtenEnd, s.lastTruncate = min(s.writtenEnd, start), c
 	}
 }
@@ -127,17 +132,17 @@ func (f *file) addWrite(c *call, isRepeated bool, sectorSize int64) {
 		s := f.extendSector(end, sectorSize)
 		var inverted []*extent
 		for _, other := range slices.Backward(s.extents) {
-			if other.data == nil || other.call.dataTime <= c.Begin {
+			if other.data == nil || other.call.getSender().dataTime <= c.Begin {
 				break
 			}
-			if other.differsFrom(c) && c.writesFirstSomewhere(other.call) {
+			if other.differsFrom(c) && c.getSender().writesFirstSomewhere(other.call.getSender()) {
 				inverted = append(inverted, other)
 			}
 		}
 		bounds := listBounds(inverted, start, end)
 		for index, first := range bounds[:len(bounds)-1] {
 			isOptional := slices.ContainsFunc(inverted, func(e *extent) bool { return e.start <= first && first < e.end })
-			s.appendExtent(c, first, bounds[index+1], isOptional || isRepeated)
+			s.appendExtents(c, first, bounds[index+1], isOptional || isRepeated)
 		}
 	}
 }
@@ -167,6 +172,18 @@ func listBounds(extents []*extent, start, end int64) []int64 {
 	}
 	slices.Sort(bounds)
 	return slices.Compact(bounds)
+}
+
+// appendExtents adds the change of c from start to end. Unless s.isOrdered, a recovery may apply an earlier extent
+// again, so the parts between the bounds of those persist separately.
+func (s *sector) appendExtents(c *call, start, end int64, isOptional bool) {
+	bounds := []int64{start, end}
+	if !s.isOrdered {
+		bounds = listBounds(s.extents, start, end)
+	}
+	for index, first := range bounds[:len(bounds)-1] {
+		s.appendExtent(c, first, bounds[index+1], isOptional)
+	}
 }
 
 func (s *sector) appendExtent(c *call, start, end int64, isOptional bool) {

@@ -32,6 +32,9 @@ func (s *sector) addTails(sectorSize int64) {
 	firstAfterTruncate := 0
 	for index, e := range s.extents {
 		if e.data == nil {
+			if index > 0 && s.extents[index-1].call == e.call {
+				continue
+			}
 			firstAfterTruncate = index
 		}
 		length := e.getLength()
