@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
@@ -27,7 +27,9 @@ func StartInProcess[F ClusterStarter](servers []Server, start F) ([]Endpoint, er
 	if err != nil {
 		return nil, err
 	}
-	return startOnDisks(servers, disks, start, sharedTimerTracking)
+	return startOnDisks(servers, disks, func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
+		return withClockCheck(convertClusterStarter(start, server))(local, host)
+	})
 }
 
 // NewEmptyDisks returns an empty in-memory disk for each server.
@@ -39,10 +41,10 @@ func NewEmptyDisks(servers []Server) ([]disk.Disk, error) {
 	return buildFinalDisks(empty)
 }
 
-func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F, tracking *timerTracking) ([]Endpoint, error) {
+func startOnDisks[F ClusterStarter](servers []Server, disks []disk.Disk, start F) ([]Endpoint, error) {
 	endpoints := make([]Endpoint, len(servers))
 	for index, server := range servers {
-		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index), tracking)
+		traced, err := startTracedServer(disks[index], convertClusterStarter(start, index))
 		if err != nil {
 			return nil, err
 		}
@@ -133,9 +135,7 @@ func (p *serverProcess) startServer(ctx context.Context, directory string) (err 
 		return err
 	}
 	p.socket = socket
-	// A server handles one request at a time, so more threads would only slow its start.
-	settings := strings.TrimPrefix(fmt.Sprint(os.Getenv("GODEBUG"), ",profstackdepth=", timerStackDepth+1), ",")
-	p.command.Env = append(p.command.Environ(), "GOMAXPROCS=1", "GODEBUG="+settings)
+	p.command.Env = append(p.command.Environ(), "GOMAXPROCS=1")
 	p.command.ExtraFiles, p.command.Stderr = []*os.File{childSocket}, &p.stderr
 	// The child is not in the terminal's process group, and dies with this process even inside a handler.
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -183,7 +183,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		served = temporaryDisk{local}
 	}
 	runtime.MemProfileRate = 0
-	server, err := startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
+	server, err := startTracedServer(served, withClockCheck(convertServerStarter(start)))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -193,7 +193,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		}
 		pinner.pinThread(processor)
 		if string(message) == resetMessage {
-			server, err = startTracedServer(served, convertServerStarter(start), newTimerTracking(math.MaxInt))
+			server, err = startTracedServer(served, withClockCheck(convertServerStarter(start)))
 		} else {
 			message, err = server.handleStep(message)
 		}

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -111,6 +112,7 @@ func (r *recorder) addTask(task activeTask) int {
 
 // runStep advances a server, and applies what its tasks have done.
 func (r *recorder) runStep(server int, input stepInput) error {
+	input.Now = r.clock.now
 	output, err := r.endpoints[server].runStep(input, &r.stepBuffer)
 	for index := 0; err == nil && index < len(output.Actions); index++ {
 		err = r.applyAction(server, &output.Actions[index])
@@ -149,14 +151,16 @@ func (r *recorder) getTask(id int) activeTask {
 	return task
 }
 
+func (e diskEvent) isChange() bool { return !e.Op.IsSync() }
+
 func (r *recorder) applyAction(server int, action *serverAction) error {
 	task := r.getTask(action.Task)
 	if task.segment != nil && len(action.Events) > 0 {
 		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
 		r.diskActionCount++
 	}
-	if task.generation > 0 && !r.isSetup {
-		r.addBackgroundCalls(server, task.generation, action.Events)
+	if task.generation > finalGenerationCount && slices.ContainsFunc(action.Events, diskEvent.isChange) {
+		r.profile.idle.hasLateChange = true
 	}
 	switch action.Kind {
 	case diskAction:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // plan says how one execution differs from the first. The zero value is the first.
@@ -18,9 +19,9 @@ type plan struct {
 	// directoryServers places new objects.
 	directoryServers assignment
 	timers           timerPolicy
-	// extraGenerationCount prolongs the periodic tasks. isProbe stops them once they have done nothing new for probeBudget.
-	extraGenerationCount int
-	isProbe              bool
+	// hasIdlePeriod prolongs the periodic tasks by idleDuration, which is Job.IdleDuration.
+	hasIdlePeriod bool
+	idleDuration  time.Duration
 	// reversesServerWaits reorders the requests between servers and their concurrent syncs.
 	reversesServerWaits bool
 	// delaysSyncStarts extends that to the time before a concurrent sync resolves its first path.
@@ -123,7 +124,7 @@ func (p plan) describePlan(ordersSteps, movesDirectories, movesFiles bool) strin
 		{p.timers == reversedTimers, "the longest timer of each server fires after every request"},
 		{p.delaysSyncStarts, "concurrent syncs start late"},
 		{p.timerResumeCount > 0, fmt.Sprintf("background work runs during wait %d of a request", p.timerResumeCount+1)},
-		{p.extraGenerationCount > 0, "periodic tasks continue long after the last call"},
+		{p.hasIdlePeriod, "periodic tasks continue long after the last call"},
 	} {
 		if difference.applies {
 			parts = append(parts, difference.text)

@@ -60,16 +60,9 @@ type profile struct {
 	hasConcurrentSyncs                bool
 	// resumeCount is the highest activeTask.resumeCount.
 	resumeCount int
-	// backgroundCost counts the timers, disk calls and written pages of periodic tasks after the ranks have returned.
-	backgroundCost int
 	// hasPeriodicTask is whether a timer was left at the end.
 	hasPeriodicTask bool
-	// writtenLengths is the result of measureWrittenLengths at the first step of background work after the ranks have returned.
-	writtenLengths map[serverPath]int64
-	// lastNewGeneration is the highest origin.generation that has added to backgroundCalls, and lastNewCost the backgroundCost
-	// at the last addition.
-	backgroundCalls                map[backgroundCall]bool
-	lastNewGeneration, lastNewCost int
+	idle            idlePeriod
 }
 
 // addExchange returns the rank's current segment, with requests added to it.

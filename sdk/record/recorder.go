@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -39,6 +40,8 @@ type Job struct {
 	RankCount int
 	// Seed selects the latencies of the messages.
 	Seed uint64
+	// IdleDuration, unless 0, is the virtual time for which RecordExecutions runs periodic tasks after the last call.
+	IdleDuration time.Duration
 	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
 	Placement Placement
 	// DescribeRequest returns the footprint of a request of a rank. NewClassRecorder requires it.
@@ -195,7 +198,7 @@ type recorder struct {
 
 // beginPlan ends the setup.
 func (r *recorder) beginPlan(selected plan) {
-	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}, backgroundCalls: map[backgroundCall]bool{}}
+	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}}
 	r.stepper = selected.stepper
 	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
 	for _, planned := range selected.races {

@@ -17,7 +17,7 @@ func GetFunctionSite(function any) Site { return getSite(reflect.ValueOf(functio
 func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, servers []Server, disks []disk.Disk, start F, job Job,
 ) (*Trace, error) {
-	endpoints, err := startOnDisks(servers, disks, start, nil)
+	endpoints, err := startOnDisks(servers, disks, start)
 	if err != nil {
 		return nil, err
 	}

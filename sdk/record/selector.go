@@ -2,7 +2,6 @@ package record
 
 import (
 	"context"
-	"fmt"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -40,11 +39,7 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 		addEntry(trace.RedundantExecutions, text, s.judgedCount)
 	}
 	if s.profile.hasPeriodicTask {
-		text := fmt.Sprintf("periodic tasks were followed for %d timers, disk calls and pages after their last new kind of disk call", probeBudget)
-		if s.job.RunsOnce {
-			text = fmt.Sprintf("periodic tasks ran only %d times after the last call", finalGenerationCount)
-		}
-		addEntry("periodic_tasks", text, 0)
+		addEntry("periodic_tasks", s.describeIdlePeriod(), 0)
 	}
 	if s.selector == nil && s.job.RankCount > 1 {
 		addEntry(trace.ScheduleBound, trace.TestedSchedules, 0)

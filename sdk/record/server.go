@@ -67,7 +67,7 @@ type stepOutput struct {
 // StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
 // The server may use its disk only while it starts, and in the tasks of its wire.Host.
 func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
-	server, err := startTracedServer(local, convertServerStarter(start), sharedTimerTracking)
+	server, err := startTracedServer(local, withClockCheck(convertServerStarter(start)))
 	return server.handleBorrowedStep, err
 }
 
@@ -84,15 +84,15 @@ type tracedServer struct {
 	suspended  []*serverTask
 	timers     map[int]func() error
 	timerCount int
-	// now is the largest stepInput.Now so far.
-	now     time.Duration
-	actions []serverAction
+	// now is the last stepInput.Now. clockOffset is the total time by which timers have fired before their deadlines.
+	now, clockOffset time.Duration
+	actions          []serverAction
 }
 
-func startTracedServer(local disk.Disk, start hostedStartFunction, tracking *timerTracking) (s *tracedServer, err error) {
-	s = &tracedServer{monitor: newOrderMonitor(tracking), current: &serverTask{}}
+func startTracedServer(local disk.Disk, start hostedStartFunction) (s *tracedServer, err error) {
+	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
 	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
-	s.monitor.runOrdered(nil, func() { s.handler, err = start(s.disk, s) })
+	s.monitor.runOrdered(func() { s.handler, err = start(s.disk, s) })
 	return s, err
 }
 
@@ -151,13 +151,11 @@ func (s *tracedServer) handleBorrowedStep(message []byte) ([]byte, error) {
 const usualActionCount = 2
 
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
-	s.now = max(s.now, input.Now)
+	s.now = input.Now
 	switch {
-	case input.Kind == requestStep:
-		s.actions = slices.Grow(s.actions, usualActionCount) // Inside runOrdered, the heap profile would record each growth.
-		s.monitor.runOrdered(input.Messages[0], func() { err = s.runTasks(input) })
 	case input.Kind != checkStep:
-		s.monitor.runOrdered(nil, func() { err = s.runTasks(input) })
+		s.actions = slices.Grow(s.actions, usualActionCount)
+		s.monitor.runOrdered(func() { err = s.runTasks(input) })
 	case len(s.suspended) > 0:
 		site := s.suspended[0].site
 		err = fmt.Errorf("%s:%d: deadlock: %s waits for a condition that no task establishes", site.File, site.Line, site.Function)

@@ -109,7 +109,7 @@ func (s *tracedServer) Exchange(requests []wire.Request) ([][]byte, error) {
 	return task.responses, err
 }
 
-func (s *tracedServer) Now() time.Time { return wire.GetVirtualTime(s.now) }
+func (s *tracedServer) Now() time.Time { return wire.GetVirtualTime(s.now + s.clockOffset) }
 
 func (s *tracedServer) StartTimer(delay time.Duration, task func() error) {
 	if s.monitor.checkCall(1) != nil {
@@ -119,7 +119,11 @@ func (s *tracedServer) StartTimer(delay time.Duration, task func() error) {
 		s.timers = map[int]func() error{}
 	}
 	s.timerCount++
-	s.timers[s.timerCount] = task
+	deadline := s.Now().Add(delay)
+	s.timers[s.timerCount] = func() error {
+		s.clockOffset += max(0, deadline.Sub(s.Now()))
+		return task()
+	}
 	s.addAction(serverAction{Kind: timerAction, Timer: s.timerCount, Delay: delay})
 }
 

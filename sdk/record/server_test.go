@@ -19,6 +19,10 @@ type hostedHandler func(server int, local disk.Disk, host wire.Host, path string
 
 // recordPaths returns the executions in which each rank sends its paths to the server 0.
 func recordPaths(t *testing.T, handle hostedHandler, paths ...[]string) ([]*Trace, error) {
+	return recordIdlePaths(t, 0, handle, paths...)
+}
+
+func recordIdlePaths(t *testing.T, idle time.Duration, handle hostedHandler, paths ...[]string) ([]*Trace, error) {
 	servers := []Server{{Name: "s0", Model: "unordered", SectorSize: 512}, {Name: "s1", Model: "unordered", SectorSize: 512}}
 	startServers := func() ([]Endpoint, error) {
 		return StartInProcess(servers, func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
@@ -29,7 +33,7 @@ func recordPaths(t *testing.T, handle hostedHandler, paths ...[]string) ([]*Trac
 	if err != nil {
 		t.Fatal(err)
 	}
-	return RecordExecutions(t.Context(), endpoints, startServers, Job{RankCount: len(paths), Run: func(rank Rank) (err error) {
+	return RecordExecutions(t.Context(), endpoints, startServers, Job{RankCount: len(paths), IdleDuration: idle, Run: func(rank Rank) (err error) {
 		for index := 0; err == nil && index < len(paths[rank.GetIndex()]); index++ {
 			err = createFile(rank, paths[rank.GetIndex()][index])
 		}
@@ -75,7 +79,7 @@ func TestExecutionsVaryWhenTimersFire(t *testing.T) {
 }
 
 func TestPeriodicTaskEndsWithTheRecording(t *testing.T) {
-	skipProbeIfShort(t)
+	skipIdlePeriodIfShort(t)
 	histories := listHistories(t, func(_ int, local disk.Disk, host wire.Host, _ string) error {
 		var syncPeriodically func() error
 		syncPeriodically = func() error {

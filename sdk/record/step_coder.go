@@ -77,6 +77,7 @@ func (c *stepCoder) codeInput(input *stepInput) {
 	codeInteger(c, &input.Kind)
 	codeInteger(c, &input.Task)
 	codeInteger(c, &input.Timer)
+	codeInteger(c, &input.Now)
 	if len(input.pieces) > 0 {
 		c.encodePieces(input.Messages[0], input.pieces)
 	} else if codeList(c, &input.Messages, c.codeBytes); len(input.Messages) > 0 {

@@ -1,10 +1,8 @@
 package record
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -14,10 +12,12 @@ import (
 const (
 	// minimumTimerDelay lets virtual time pass between the timers of a periodic task.
 	minimumTimerDelay = 10 * time.Microsecond
-	// finalGenerationCount is how often a periodic task runs after the ranks have returned, and after plan.extraGenerationCount.
+	// finalGenerationCount is how often a periodic task runs after the ranks have returned, in every execution.
 	finalGenerationCount = 16
-	// The search for late background work ends probeBudget after profile.lastNewCost. If that exceeds lateWorkLimit, the job does not pass.
-	probeBudget, lateWorkLimit = 100_000, 500_000
+	// Without Job.IdleDuration, the idle period ends after defaultIdleTimerCount timers or defaultIdleEventCount events.
+	defaultIdleTimerCount, defaultIdleEventCount = 100_000, 2_000
+	// maximumIdleTimerCount limits the timers of Job.IdleDuration. It is below deadlockTimerCount.
+	maximumIdleTimerCount = 1_000_000
 	// A wait that only timers can end is given holdTimerCount of them before a hold is released, and
 	// deadlockTimerCount in all.
 	holdTimerCount, deadlockTimerCount = 64, 1 << 20
@@ -51,9 +51,9 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	timer := pendingTimer{server: server, id: action.Timer, deadline: max(action.Delay, minimumTimerDelay)}
 	if r.runningRankCount == 0 {
 		timer.generation = generation + 1
+		r.countIdleTimer()
 	}
-	endsProbe := r.plan.isProbe && r.profile.backgroundCost > min(r.profile.lastNewCost, lateWorkLimit)+probeBudget
-	if timer.generation > finalGenerationCount+r.plan.extraGenerationCount || endsProbe {
+	if timer.generation > finalGenerationCount && !r.isInIdlePeriod(r.clock.now+timer.deadline) {
 		r.parkedTimers, r.profile.hasPeriodicTask = append(r.parkedTimers, timer), true
 		return
 	}
@@ -65,72 +65,71 @@ func (r *recorder) addTimer(server int, action *serverAction, generation int) {
 	r.timers = slices.Insert(r.timers, index, timer)
 }
 
-var numberPattern = regexp.MustCompile(`[0-9]+`)
-
-type serverPath struct {
-	server int
-	path   string
+// idlePeriod describes the time after the ranks have returned, from its first new timer.
+type idlePeriod struct {
+	startTime              time.Duration
+	startEvent, timerCount int
+	// isCut is whether a count has ended the period. All timers until coveredDuration have then fired.
+	isCut           bool
+	coveredDuration time.Duration
+	// hasLateChange is whether a task beyond finalGenerationCount has changed a disk.
+	hasLateChange bool
 }
 
-// backgroundCall is a kind of disk call after the ranks have returned. It tells apart the paths and offsets that the trace had before the
-// first such call. Other offsets are 0, and so are the numbers in other paths, because a task can use new ones without end.
-type backgroundCall struct {
-	serverPath
-	newPath string
-	offset  int64
-	op      trace.Op
-	site    Site
-}
-
-// measureWrittenLengths returns the end of the writes to each path of t.
-func measureWrittenLengths(t *Trace) map[serverPath]int64 {
-	lengths := map[serverPath]int64{}
-	for _, event := range slices.Concat(t.Setup, t.Events) {
-		key := serverPath{int(event.Process), event.Path}
-		lengths[serverPath{key.server, cmp.Or(event.NewPath, key.path)}] = max(lengths[key], event.Offset+int64(len(event.Data)))
-	}
-	return lengths
-}
-
-// addBackgroundCalls updates profile.lastNewGeneration and profile.lastNewCost with the disk calls of a task.
-func (r *recorder) addBackgroundCalls(server, generation int, events []diskEvent) {
-	p := &r.profile
-	if p.writtenLengths == nil {
-		p.writtenLengths = measureWrittenLengths(&r.trace)
-	}
-	getPattern := func(path string) string {
-		if _, isKnown := p.writtenLengths[serverPath{server, path}]; isKnown {
-			return path
-		}
-		return numberPattern.ReplaceAllString(path, "0")
-	}
-	for _, event := range events {
-		p.backgroundCost += 1 + len(event.Data)/trace.PageSize
-		call := backgroundCall{serverPath{server, getPattern(event.Path)}, getPattern(event.NewPath), 0, event.Op, event.Site}
-		if event.Offset < p.writtenLengths[call.serverPath] {
-			call.offset = event.Offset
-		}
-		if !p.backgroundCalls[call] {
-			p.backgroundCalls[call], p.lastNewGeneration, p.lastNewCost = true, max(p.lastNewGeneration, generation), p.backgroundCost
-		}
+func (r *recorder) countIdleTimer() {
+	idle := &r.profile.idle
+	if idle.timerCount++; idle.timerCount == 1 {
+		idle.startTime, idle.startEvent = r.clock.now, len(r.trace.Events)
 	}
 }
 
-// addLateBackgroundExecution probes the periodic tasks for far more than finalGenerationCount runs, because a server measures
-// age in them. It adds an execution that lasts until the last new kind of disk call.
+// isInIdlePeriod reports whether plan.hasIdlePeriod lets a periodic task run at deadline.
+func (r *recorder) isInIdlePeriod(deadline time.Duration) bool {
+	idle, isStated := &r.profile.idle, r.plan.idleDuration > 0
+	if !r.plan.hasIdlePeriod || isStated && deadline-idle.startTime > r.plan.idleDuration {
+		return false
+	}
+	exceedsDefault := idle.timerCount > defaultIdleTimerCount || len(r.trace.Events)-idle.startEvent > defaultIdleEventCount
+	if !idle.isCut && (exceedsDefault && !isStated || idle.timerCount > maximumIdleTimerCount) {
+		idle.isCut, idle.coveredDuration = true, r.clock.now-idle.startTime
+	}
+	return !idle.isCut
+}
+
+// addLateBackgroundExecution adds the execution with the idle period, unless that changes no disk. A sync alone permits
+// no new crash state.
 func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 	if !s.profile.hasPeriodicTask || s.job.RunsOnce {
 		return nil
 	}
-	_, probed, _, err := s.recordPlan(ctx, plan{extraGenerationCount: lateWorkLimit + probeBudget, isProbe: true})
-	if probed != nil && probed.lastNewCost > lateWorkLimit {
-		s.addError(fmt.Sprintf("a periodic task still makes new kinds of disk calls after %d timers, disk calls and pages", lateWorkLimit))
-		return nil
-	}
-	if probed == nil || probed.lastNewGeneration <= finalGenerationCount {
+	idlePlan := plan{hasIdlePeriod: true, idleDuration: s.job.IdleDuration}
+	_, recorded, _, err := s.recordPlan(ctx, idlePlan)
+	if recorded == nil {
 		return err
 	}
-	return s.addExecution(ctx, plan{extraGenerationCount: probed.lastNewGeneration}, nil)
+	if s.profile.idle = recorded.idle; recorded.idle.isCut && s.job.IdleDuration > 0 {
+		s.addError(fmt.Sprintf("periodic tasks start over %d timers in the idle time of %v; lower idle_seconds",
+			maximumIdleTimerCount, s.job.IdleDuration))
+	}
+	if !recorded.idle.hasLateChange {
+		return err
+	}
+	return s.addExecution(ctx, idlePlan, nil)
+}
+
+// describeIdlePeriod returns the coverage of the periodic tasks.
+func (s *executionSet) describeIdlePeriod() string {
+	const format = "periodic tasks ran for %v of virtual time after the last call; idle_seconds sets that time"
+	switch {
+	case s.job.RunsOnce:
+		return fmt.Sprintf("periodic tasks ran only %d times after the last call", finalGenerationCount)
+	case s.profile.idle.isCut:
+		return fmt.Sprintf(format, s.profile.idle.coveredDuration.Truncate(time.Millisecond))
+	case s.job.IdleDuration > 0:
+		return fmt.Sprintf(format, s.job.IdleDuration)
+	default:
+		return "periodic tasks ran to their end"
+	}
 }
 
 // addWaitExecutions fires the timers during each later wait of a request, and lets requests precede the start of a concurrent sync.
@@ -174,7 +173,6 @@ func (r *recorder) fireTimer(index int) error {
 		r.clock.now = max(r.clock.now, timer.deadline)
 	}
 	task := r.addTask(activeTask{origin: origin{call: trace.None, generation: timer.generation}})
-	r.profile.backgroundCost += min(timer.generation, 1)
 	r.profile.hasBackgroundWork = true // A timer without an effect here may have one at another time.
 	return r.runStep(timer.server, stepInput{Kind: timerStep, Task: task, Timer: timer.id})
 }

@@ -3,7 +3,6 @@ package record
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -47,16 +46,18 @@ func TestTimerFiresBeforeAndDuringEachConcurrentSync(t *testing.T) {
 		"[[create/a create/timer fsync/a(concurrent) fsync/] []]", "[[create/a fsync/a create/timer fsync/(concurrent)] []]")
 }
 
-func skipProbeIfShort(t *testing.T) {
+func skipIdlePeriodIfShort(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the probe of a periodic task is slow under the race detector")
+		t.Skip("the idle period of a periodic task is slow under the race detector")
 	}
 }
 
+type periodicTask func(local disk.Disk, tickCount int) error
+
 // recordPeriodicTask records a server that creates /1 to /40 and then calls runTask periodically.
-func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount int) error) ([]*Trace, error) {
-	skipProbeIfShort(t)
-	return recordPaths(t, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
+func recordPeriodicTask(t *testing.T, idleDuration time.Duration, runTask periodicTask) ([]*Trace, error) {
+	skipIdlePeriodIfShort(t)
+	return recordIdlePaths(t, idleDuration, func(_ int, local disk.Disk, host wire.Host, _ string) (err error) {
 		var runTick func() error
 		tickCount := 0
 		runTick = func() error {
@@ -73,14 +74,14 @@ func recordPeriodicTask(t *testing.T, runTask func(local disk.Disk, tickCount in
 }
 
 // recordsUnlink reports whether some execution of recordPeriodicTask has the unlink of /40.
-func recordsUnlink(t *testing.T, runTask func(local disk.Disk, tickCount int) error) bool {
-	return slices.ContainsFunc(testutil.RequireValue(recordPeriodicTask(t, runTask))(t), func(recorded *Trace) bool {
+func recordsUnlink(t *testing.T, idleDuration time.Duration, runTask periodicTask) bool {
+	return slices.ContainsFunc(testutil.RequireValue(recordPeriodicTask(t, idleDuration, runTask))(t), func(recorded *Trace) bool {
 		return slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Op == trace.Unlink && event.Path == "/40" })
 	})
 }
 
 func recordsExpiry(t *testing.T, expiryTick int, syncsEachTick bool) bool {
-	return recordsUnlink(t, func(local disk.Disk, tickCount int) error {
+	return recordsUnlink(t, 0, func(local disk.Disk, tickCount int) error {
 		if tickCount == expiryTick {
 			return local.Unlink("/40")
 		} else if syncsEachTick {
@@ -99,7 +100,7 @@ func TestLateWorkOfAPeriodicTaskIsRecorded(t *testing.T) {
 }
 
 func TestPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
-	if !recordsUnlink(t, func(local disk.Disk, tickCount int) error {
+	if !recordsUnlink(t, 0, func(local disk.Disk, tickCount int) error {
 		if tickCount > 40 {
 			return nil
 		}
@@ -110,11 +111,11 @@ func TestPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
 }
 
 func TestCostlyPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
-	if !recordsUnlink(t, func(local disk.Disk, tickCount int) (err error) {
+	if !recordsUnlink(t, time.Minute, func(local disk.Disk, tickCount int) (err error) {
 		if tickCount > 40 {
 			return nil
 		}
-		for range probeBudget / 20 {
+		for range 5000 {
 			err = errors.Join(err, local.Syncfs())
 		}
 		return errors.Join(err, local.Unlink(fmt.Sprint("/", tickCount)))
@@ -123,53 +124,42 @@ func TestCostlyPeriodicTaskReachesEveryFileOfTheWorkload(t *testing.T) {
 	}
 }
 
-func TestPeriodicTaskWithEndlessNewWorkIsALimit(t *testing.T) {
-	executions := testutil.RequireValue(recordPeriodicTask(t, func(local disk.Disk, tickCount int) error {
-		if tickCount%(probeBudget/2) != 0 {
-			return nil
-		}
-		return local.Unlink(fmt.Sprint("/", tickCount/(probeBudget/2)))
-	}))(t)
+func TestIdleDurationWithTooManyTimersIsALimit(t *testing.T) {
+	executions := testutil.RequireValue(recordPeriodicTask(t, 1000*time.Hour, func(disk.Disk, int) error { return nil }))(t)
 	if message := executions[len(executions)-1].Execution.Errors; !strings.Contains(fmt.Sprint(message), "periodic task") {
 		t.Errorf("the last execution has the errors %q, expected one that names the periodic task", message)
 	}
 }
 
-func expectMissingUnlink(t *testing.T, description string, isRecorded bool) {
-	var violation error
-	if !isRecorded {
-		violation = errors.New("no execution has the unlink")
+func TestPeriodicTaskRunsForTheIdleDuration(t *testing.T) {
+	for idleSeconds, expected := range map[time.Duration]bool{199_990: false, 200_000: true} {
+		isRecorded := recordsUnlink(t, idleSeconds*time.Second, func(local disk.Disk, tickCount int) error {
+			if tickCount != 200_000 {
+				return nil
+			}
+			return local.Unlink("/40")
+		})
+		if isRecorded != expected {
+			t.Errorf("after %d idle seconds, the presence of the unlink is %v, expected %v", idleSeconds, isRecorded, expected)
+		}
 	}
-	testutil.ExpectKnownBug(t, description, violation)
-}
-
-func TestWorkOfAPeriodicTaskBeyondTheProbeIsRecorded(t *testing.T) {
-	expectMissingUnlink(t, "a periodic task stops at probeBudget", recordsExpiry(t, 2*probeBudget, false))
 }
 
 func TestPeriodicTaskThatReadsTheClockIsRecorded(t *testing.T) {
-	startTime := time.Now()
-	expectMissingUnlink(t, "timers do not advance time.Now", recordsUnlink(t, func(local disk.Disk, _ int) error {
-		if time.Since(startTime) < 10*time.Hour {
+	requireHistories(t, listHistories(t, func(_ int, local disk.Disk, host wire.Host, path string) error {
+		creationTime, tickTime := host.Now(), host.Now()
+		var runTick func() error
+		runTick = func() error {
+			if elapsed := host.Now().Sub(tickTime); elapsed < time.Minute {
+				t.Errorf("a timer of one minute has fired after %v", elapsed)
+			}
+			if tickTime = host.Now(); tickTime.Sub(creationTime) >= 10*time.Hour {
+				return local.Unlink(path)
+			}
+			host.StartTimer(time.Minute, runTick)
 			return nil
 		}
-		startTime = time.Now()
-		return errors.Join(local.Unlink("/40"), local.Create("/40"))
-	}))
-}
-
-func TestAfterFuncOfALateTickIsRefused(t *testing.T) {
-	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
-	runtime.MemProfileRate = 0 // A sampled allocation could show the timer.
-	_, err := recordPeriodicTask(t, func(_ disk.Disk, tickCount int) error {
-		if tickCount == 1000 {
-			time.AfterFunc(time.Hour, func() {})
-		}
-		return nil
-	})
-	var violation error
-	if err == nil {
-		violation = errors.New("the recording is not refused")
-	}
-	testutil.ExpectKnownBug(t, "the probe of periodic tasks is not searched for time.AfterFunc", violation)
+		host.StartTimer(time.Minute, runTick)
+		return local.Create(path)
+	}, []string{"/a"}), "[[create/a unlink/a] []]")
 }

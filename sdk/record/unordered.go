@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -23,12 +22,6 @@ const (
 	serverLabel = "crashcut-server"
 	// goroutineExitTimeout is how long a goroutine may take to exit after the server has stopped waiting for it.
 	goroutineExitTimeout = time.Second
-	// timerStackDepth bounds the frames between an allocation and time.AfterFunc.
-	timerStackDepth = 6
-	// Tracking timers slows every allocation of the process. For all servers of StartInProcess together, it covers only the first
-	// sharedTrackedRequestCount requests that start with the same operationPrefixLength bytes.
-	// A later timer is still detected if it uses the disk during the recording.
-	sharedTrackedRequestCount, operationPrefixLength = 256, 2
 )
 
 // callOrdered calls function. Its frame on a stack shows that the recorder has scheduled the code above it.
@@ -60,31 +53,22 @@ type orderMonitor struct {
 	labels context.Context
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
-	checkCount            int
-	// tracking is nil if timers are not tracked, and hasTracked is whether it has selected a function of this server.
-	tracking   *timerTracking
-	hasTracked bool
-	isRunning  atomic.Bool
-	violation  atomic.Pointer[error]
+	isRunning             atomic.Bool
+	violation             atomic.Pointer[error]
 }
 
 var monitorCount atomic.Int64
 
-func newOrderMonitor(tracking *timerTracking) *orderMonitor {
+func newOrderMonitor() *orderMonitor {
 	id := strconv.FormatInt(monitorCount.Add(1), 10)
 	labels := pprof.WithLabels(context.Background(), pprof.Labels(serverLabel, id))
-	return &orderMonitor{id: id, labels: labels, tracking: tracking, initialGoroutineCount: runtime.NumGoroutine()}
+	return &orderMonitor{id: id, labels: labels, initialGoroutineCount: runtime.NumGoroutine()}
 }
 
-// runOrdered runs a function of the server, which may use the disk from the calling goroutine. request is
-// nil unless the function handles one.
-func (m *orderMonitor) runOrdered(request []byte, function func()) {
+// runOrdered runs a function of the server, which may use the disk from the calling goroutine.
+func (m *orderMonitor) runOrdered(function func()) {
 	pprof.SetGoroutineLabels(m.labels)
 	defer pprof.SetGoroutineLabels(context.Background())
-	if m.tracking != nil && m.tracking.beginRequest(request) {
-		m.hasTracked = true
-		defer endTrackedRequest()
-	}
 	m.isRunning.Store(true)
 	defer m.isRunning.Store(false)
 	callOrdered(function)
@@ -110,7 +94,7 @@ func (m *orderMonitor) getViolation() error {
 	return nil
 }
 
-// checkIdle returns an error if the server has a goroutine, or a timer that will start one.
+// checkIdle returns an error if the server has a goroutine.
 func (m *orderMonitor) checkIdle() error {
 	for delay := time.Microsecond; runtime.NumGoroutine() != m.initialGoroutineCount; delay *= 2 {
 		site, isFound := m.findGoroutine()
@@ -121,9 +105,6 @@ func (m *orderMonitor) checkIdle() error {
 			return fmt.Errorf("%s:%d: the goroutine of %s outlives the request that started it. %s", site.File, site.Line, site.Function, unorderedAdvice)
 		}
 		time.Sleep(delay)
-	}
-	if site, isFound := m.findTimer(); isFound {
-		return fmt.Errorf("%s:%d: the time.AfterFunc in %s runs outside any request. %s", site.File, site.Line, site.Function, unorderedAdvice)
 	}
 	return m.getViolation()
 }
@@ -145,77 +126,4 @@ func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
 		}
 	}
 	return site, true
-}
-
-// timerTracking selects the requests that run with a complete heap profile. Go lists no timers, but that has their allocations.
-type timerTracking struct {
-	// requestLimit bounds the tracked requests per key of requestCounts, which is their prefix.
-	requestLimit  int
-	requestCounts map[string]int
-}
-
-func newTimerTracking(requestLimit int) *timerTracking {
-	return &timerTracking{requestLimit, map[string]int{}}
-}
-
-var sharedTimerTracking = newTimerTracking(sharedTrackedRequestCount)
-
-// heapProfile guards runtime.MemProfileRate and each timerTracking. outerRate is the rate while activeCount is 0.
-var heapProfile struct {
-	sync.Mutex
-	activeCount, outerRate int
-}
-
-// beginRequest reports whether request is tracked. If so, endTrackedRequest must follow it.
-func (t *timerTracking) beginRequest(request []byte) bool {
-	heapProfile.Lock()
-	defer heapProfile.Unlock()
-	prefix := request[:min(len(request), operationPrefixLength)]
-	if t.requestCounts[string(prefix)] == t.requestLimit {
-		return false
-	}
-	t.requestCounts[string(prefix)]++
-	if heapProfile.activeCount++; heapProfile.activeCount == 1 {
-		heapProfile.outerRate, runtime.MemProfileRate = runtime.MemProfileRate, 1
-	}
-	return true
-}
-
-func endTrackedRequest() {
-	heapProfile.Lock()
-	defer heapProfile.Unlock()
-	if heapProfile.activeCount--; heapProfile.activeCount == 0 {
-		runtime.MemProfileRate = heapProfile.outerRate
-	}
-}
-
-// isOutsideServers reports whether stack is complete, and lacks callOrdered.
-func isOutsideServers(stack []uintptr) bool {
-	return runtime.FuncForPC(stack[len(stack)-1]-1).Name() == "runtime.goexit" && !slices.Contains(stack, orderedCallAddress)
-}
-
-// findTimer returns a call of time.AfterFunc inside runOrdered. That of a context's deadline runs no code of the server.
-func (m *orderMonitor) findTimer() (site Site, isFound bool) {
-	// The check after the recording covers the start too.
-	if m.checkCount++; !m.hasTracked || m.checkCount == 1 {
-		return Site{}, false
-	}
-	var records []runtime.MemProfileRecord
-	count, isComplete := runtime.MemProfile(nil, true)
-	for !isComplete {
-		records = make([]runtime.MemProfileRecord, count)
-		count, isComplete = runtime.MemProfile(records, true)
-	}
-	for index := range records[:count] {
-		stack := records[index].Stack()
-		for depth, address := range stack[:max(0, min(len(stack)-1, timerStackDepth))] {
-			if runtime.FuncForPC(address-1).Name() != "time.AfterFunc" {
-				continue
-			}
-			if site := getSite(stack[depth+1]); !strings.HasPrefix(site.Function, "context.") && !isOutsideServers(stack) {
-				return site, true
-			}
-		}
-	}
-	return Site{}, false
 }

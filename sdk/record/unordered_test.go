@@ -6,19 +6,15 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 const serverVariable = "RECORD_TEST_SERVER"
-
-var handledRequestCount int
 
 // concurrencyCases are handlers with the error that each causes, as a regular expression, or "" for none.
 var concurrencyCases = map[string]struct {
@@ -31,14 +27,6 @@ var concurrencyCases = map[string]struct {
 			_ = local.Create("/late")
 		}()
 	}, `unordered_test.go:\d+: the goroutine of record\.\S+ outlives`},
-	"timer": {func(local disk.Disk) {
-		time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
-	}, `unordered_test.go:\d+: the time.AfterFunc`},
-	"late timer": {func(local disk.Disk) {
-		if handledRequestCount++; handledRequestCount > sharedTrackedRequestCount {
-			time.AfterFunc(time.Hour, func() { _ = local.Create("/late") })
-		}
-	}, ""},
 	"joined goroutine that writes": {func(local disk.Disk) {
 		var group sync.WaitGroup
 		group.Go(func() { _ = local.Create("/parallel") })
@@ -72,8 +60,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// recordOnProcess sends requestCount requests to a process with the server concurrencyCases[name].
-func recordOnProcess(t *testing.T, name string, requestCount int) error {
+// recordOnProcess sends a request to a process with the server concurrencyCases[name].
+func recordOnProcess(t *testing.T, name string) error {
 	servers := []Server{{Name: "server", Model: "unordered", SectorSize: 512}}
 	cluster, err := StartProcesses(t.Context(), servers, t.TempDir(), func(_ int, directory string) *exec.Cmd {
 		command := exec.CommandContext(t.Context(), ExecutablePath, directory)
@@ -84,39 +72,17 @@ func recordOnProcess(t *testing.T, name string, requestCount int) error {
 		t.Fatal(err)
 	}
 	defer cluster.Stop()
-	_, err = Record(t.Context(), cluster.Endpoints, Job{RankCount: 1, Run: func(rank Rank) (err error) {
-		for index := 0; err == nil && index < requestCount; index++ {
-			err = createFile(rank, "/file")
-		}
-		return err
+	_, err = Record(t.Context(), cluster.Endpoints, Job{RankCount: 1, Run: func(rank Rank) error {
+		return createFile(rank, "/file")
 	}})
 	return err
-}
-
-func TestAfterFuncOfALateRequestIsRefused(t *testing.T) {
-	if err := recordOnProcess(t, "late timer", sharedTrackedRequestCount+1); err == nil || !strings.Contains(err.Error(), "time.AfterFunc") {
-		t.Errorf("got %v, expected a refusal of time.AfterFunc", err)
-	}
-}
-
-func TestLateRequestInProcessIsSearchedForAfterFunc(t *testing.T) {
-	tracking := newTimerTracking(sharedTimerTracking.requestLimit)
-	var violation error
-	for index := range sharedTrackedRequestCount + 1 {
-		if tracking.beginRequest([]byte("/file")) {
-			endTrackedRequest()
-		} else {
-			violation = fmt.Errorf("request %d is not tracked", index)
-		}
-	}
-	testutil.ExpectKnownBug(t, "StartInProcess searches only the first requests for time.AfterFunc", violation)
 }
 
 func TestWorkThatCannotBeOrderedIsRefused(t *testing.T) {
 	for name, testCase := range concurrencyCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			err := recordOnProcess(t, name, 1)
+			err := recordOnProcess(t, name)
 			if (err == nil) != (testCase.expected == "") || err != nil && !regexp.MustCompile(testCase.expected).MatchString(err.Error()) {
 				t.Errorf("got %v, expected %q", err, testCase.expected)
 			}

@@ -41,6 +41,7 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 	state := &jobState{logs: map[logKey]callLog{}, checksums: map[logKey][]trace.Checksum{}}
 	state.getInstrumented = sync.OnceValues(func() (*instrumentedScript, error) { return s.instrumentScript(ctx) })
 	return record.Job{
+		IdleDuration: s.IdleDuration,
 		Setup: func(rank record.Rank) error {
 			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}
 			defer func() { state = newState }() // Another execution can run while this one pauses.

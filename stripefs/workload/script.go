@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.starlark.net/starlark"
 
@@ -18,6 +19,8 @@ import (
 type Script struct {
 	*script.Script
 	RankCount int
+	// IdleDuration is that of the global idle_seconds, or 0.
+	IdleDuration time.Duration
 }
 
 // ReadScript reads and loads a script, with the files that it loads from its directory.
@@ -38,6 +41,10 @@ func newScript(loaded *script.Script, err error) (*Script, error) {
 	if err != nil {
 		return nil, err
 	}
+	idleDuration, err := getIdleDuration(loaded)
+	if err != nil {
+		return nil, err
+	}
 	restartParameters := []string{"io"}
 	if isRestartPerRank(loaded) {
 		restartParameters = append(restartParameters, "rank")
@@ -48,7 +55,19 @@ func newScript(loaded *script.Script, err error) (*Script, error) {
 	); err != nil {
 		return nil, err
 	}
-	return &Script{loaded, rankCount}, nil
+	return &Script{loaded, rankCount, idleDuration}, nil
+}
+
+func getIdleDuration(loaded *script.Script) (time.Duration, error) {
+	const maximumSeconds = 1_000_000_000
+	var seconds int
+	if value, isSet := loaded.Globals["idle_seconds"]; isSet {
+		if err := starlark.AsInt(value, &seconds); err != nil || seconds < 1 || seconds > maximumSeconds {
+			const format = "%s: idle_seconds is %s, expected an integer from 1 to %d"
+			return 0, fmt.Errorf(format, loaded.Source.Main, value, maximumSeconds)
+		}
+	}
+	return time.Duration(seconds) * time.Second, nil
 }
 
 func getRankCount(loaded *script.Script) (int, error) {

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A correct build whose storage servers sync one chunk in every 600 ticks of a timer must pass a correct workload of 100 files.
 # requires: go
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
