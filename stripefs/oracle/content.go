@@ -28,8 +28,9 @@ type content struct {
 	// segments partition the bytes below writtenEnd.
 	segments []segment
 	// largestSize is explained by the updates that make the file at least as long as the recovered size.
-	largestSize   register
-	truncateRaces []truncateRace
+	largestSize register
+	// racingSegments is the result of findRacingSegments.
+	racingSegments []*segment
 	// samplesHoles limits the sectors of a hole that are judged to those near its ends. Only a second trace sets it.
 	samplesHoles bool
 }
@@ -53,7 +54,6 @@ func (h *history) indexContent(c *content) {
 		}
 	}
 	c.rankCount = len(ranks)
-	c.truncateRaces = h.listTruncateRaces(c)
 	c.largestSize = h.newRegister(c.updates, h.newSupersederFinder(c, func(later *update) bool { return later.data == nil }))
 
 	boundaries := []int64{0, c.writtenEnd}
@@ -78,6 +78,7 @@ func (h *history) indexContent(c *content) {
 			boundaries[segmentIndex], boundaries[segmentIndex+1], h.newRegister(updates, findSuperseders), make([]atomic.Pointer[task.Failure], len(updates)),
 		})
 	}
+	c.racingSegments = h.findRacingSegments(c)
 }
 
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }

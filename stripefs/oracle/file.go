@@ -57,7 +57,6 @@ func (j judge) checkFileSize(file *object, handle stripefs.Entry) error {
 		return err
 	}
 	h := j.history
-	j.checkTruncateRaces(file, handle, size)
 	j.context.ForEach(handle.Layout.StripeCount, func(context task.Context, stripe int) error {
 		storedEnd, err := findStoredEnd(context, handle, stripe, min(size, file.content.writtenEnd))
 		if storedEnd > 0 && err == nil {
@@ -124,6 +123,9 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, min(offsets[index+1], offset+h.sectorSize)))
 		if err == nil {
 			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
+		}
+		if err == nil {
+			err = judge{history: h, context: context}.checkLinearization(file, handle, offset, recovered)
 		}
 		return wrapError(err, damageUnreadable, file.path)
 	})

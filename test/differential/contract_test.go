@@ -270,57 +270,24 @@ func (j *naiveJudge) findDataViolation(id uint64, data []byte, offsets []int64) 
 	return ""
 }
 
-// findOrderViolation judges a file that has the size of a durable write that races with a truncate: a zero in the range
-// of the write must come from an overlapping write, or from the same order of the calls as the size.
+// findOrderViolation requires that each byte and each bound on the size come from one order of the calls.
 func (j *naiveJudge) findOrderViolation(id uint64, data []byte, offsets []int64) string {
-	size := int64(len(data))
-	isSelected := func(call *trace.Call) bool { return j.changesData(call, id) }
-	for _, write := range j.started {
-		isRacingTruncate := func(call *trace.Call) bool {
-			return isSelected(call) && getSizeAfter(size, call) < size && !j.returnsBefore(call, write) && !j.returnsBefore(write, call)
-		}
-		canExplainSize := func(call *trace.Call) bool {
-			if !isSelected(call) || call.Name == "write" && getSizeAfter(0, call) < size {
-				return false
-			}
-			if !j.isDataDurable(call) && !j.returnsBefore(call, write) {
-				return true // It can persist in part.
-			}
-			// The oracle also skips a race after a later call, and if another call sets the same size without filling the range.
-			setsSizeAlone := getSizeAfter(0, call) == size && (call.Name != "write" || call.Offset > write.Offset && !j.returnsBefore(call, write)) &&
-				!slices.ContainsFunc(j.started, func(truncate *trace.Call) bool { return isRacingTruncate(truncate) && j.returnsBefore(call, truncate) })
-			return !j.judgesAllRaces && (j.returnsBefore(write, call) || setsSizeAlone)
-		}
-		if write.Name != "write" || !isSelected(write) || getSizeAfter(0, write) != size ||
-			!slices.ContainsFunc(j.started, isRacingTruncate) || slices.ContainsFunc(j.started, canExplainSize) {
-			continue
-		}
-		for _, offset := range offsets {
-			if data[offset] != 0 || getWrittenByte(write, offset) <= 0 || j.canOverwriteWithZero(write, offset) {
-				continue
-			}
+	isSelected, size := func(call *trace.Call) bool { return j.changesData(call, id) }, int64(len(data))
+	for _, offset := range offsets {
+		getByte := func(_ int, call *trace.Call) int { return getWrittenByte(call, offset) }
+		for _, isBound := range []func(int64) bool{
+			func(other int64) bool { return other <= size }, func(other int64) bool { return other >= size },
+		} {
 			if !j.isLegalInSomeOrder(isSelected, func(order []*trace.Call) bool {
-				setters := slices.DeleteFunc(slices.Clone(order), func(call *trace.Call) bool { return getWrittenByte(call, offset) < 0 })
-				values := listValues(setters, j.isDataDurable, func(_ int, call *trace.Call) int { return getWrittenByte(call, offset) })
-				return slices.Contains(values, 0) && slices.Contains(listValues(order, j.isDataDurable, getSizeAfter), size)
+				setters := slices.DeleteFunc(slices.Clone(order), func(call *trace.Call) bool { return getByte(0, call) < 0 })
+				return slices.Contains(listValues(setters, j.isDataDurable, getByte), int(data[offset])) &&
+					slices.ContainsFunc(listValues(order, j.isDataDurable, getSizeAfter), isBound)
 			}) {
 				return fmt.Sprintf("no order explains both byte %d and the size of file %d", offset, id)
 			}
 		}
 	}
 	return ""
-}
-
-// canOverwriteWithZero reports whether a write that does not precede write stores a zero at offset.
-// The oracle also counts one that has not begun.
-func (j *naiveJudge) canOverwriteWithZero(write *trace.Call, offset int64) bool {
-	for call := range j.callIndexes {
-		if call.Name == "write" && call.FileID == write.FileID && getWrittenByte(call, offset) == 0 && !j.returnsBefore(call, write) &&
-			(!j.judgesAllRaces || slices.Contains(j.started, call)) {
-			return true
-		}
-	}
-	return false
 }
 
 func touchesName(call *trace.Call, name entryName) bool {

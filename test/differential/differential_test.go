@@ -23,7 +23,6 @@ import (
 	"lakemoor.example/crashcut/stripefs/oracle"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/reference"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 var (
@@ -49,9 +48,6 @@ type testCase struct {
 	script, contract string
 	options          workload.Options
 	fault            fault
-	// judgesAllRaces makes the naive reading also judge the truncate races that the oracle is known to skip.
-	// See journal/bug-oracles-naive-reading-of-truncate-races.md.
-	judgesAllRaces bool
 
 	trace       *trace.Trace
 	callIndexes map[*trace.Call]int
@@ -258,7 +254,7 @@ func TestTruncateRacesMatchReference(t *testing.T) {
 }
 
 func TestTruncateRaceIsJudgedAfterALaterWrite(t *testing.T) {
-	c := &testCase{contract: "strict", judgesAllRaces: true, script: `
+	c := &testCase{contract: "strict", script: `
 ranks = 2
 
 def setup(io):
@@ -273,7 +269,9 @@ def run(io, rank):
 	if err := c.judgeWithReference(t.Context(), nil); err != nil {
 		t.Fatal(err)
 	}
-	testutil.ExpectKnownBug(t, "a truncate race is not judged once a later write has begun", c.compareContractOracle(&coverage{counts: map[string]int{}}))
+	if err := c.compareContractOracle(&coverage{counts: map[string]int{}}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestEnginesAndOracleMatchReference(t *testing.T) {
