@@ -12,6 +12,8 @@ Neither saw `time.Now`. A workload now states its idle time, and a static check 
 | sources embedded in the target | exact, but each package of each target must opt in |
 | a scan of the running program's machine code (chosen) | needs no source or symbols. It misses other modules, package-level variables that hold a clock, and on arm64 func values |
 
+An index of all functions cost 30 ms per server process, so the scan starts at the handler and visits only its packages.
+
 A default idle time in seconds suits no build: an hour is 4 million timers for 12 servers that tick every 10 ms. So the
 default is a count, and the report gives the time that it has covered.
 

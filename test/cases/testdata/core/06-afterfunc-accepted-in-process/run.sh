@@ -22,8 +22,12 @@ cp "$case_directory"/*.go "$SOURCE_DIRECTORY"/examples/kvstore/go.{mod,sum} . &&
 	go mod edit -replace "lakemoor.example/crashcut=$SOURCE_DIRECTORY" &&
 	CGO_ENABLED=0 go build -trimpath -buildvcs=false -o store . || abort_harness "cannot build the target"
 
-./store control control.trace || abort_harness "cannot record the control"
-run_check --target ./store control.trace
+# The check is static, so the control must not contain the call.
+sed -i '/time.AfterFunc(/d' server.go && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o control . ||
+	abort_harness "cannot build the control"
+
+./control control control.trace || abort_harness "cannot record the control"
+run_check --target ./control control.trace
 [ "$exit_status" = 1 ] || abort_harness "the control has exit status $exit_status, expected 1"
 ./store plain plain.trace || { echo "OK: the recorder refuses time.AfterFunc"; exit 0; }
 run_check --target ./store plain.trace
