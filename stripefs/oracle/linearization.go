@@ -1,7 +1,9 @@
 package oracle
 
 import (
+	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -70,21 +72,40 @@ func (j judge) checkLinearization(file *object, handle stripefs.Entry, offset in
 		return nil
 	}
 	for _, s := range file.content.racingSegments {
-		var matches []int
-		var evaluated [][]int
-		for position := max(offset, s.start); position < min(offset+int64(len(recovered)), s.end); position++ {
-			isMatch := func(u *update) bool { return u.getBytes(position, 1)[0] == recovered[position-offset] }
-			matches = s.appendCandidates(matches[:0], isMatch)
-			if slices.ContainsFunc(evaluated, func(other []int) bool { return slices.Equal(other, matches) }) {
-				continue
-			}
-			evaluated = append(evaluated, slices.Clone(matches))
-			if err := j.checkByteWithSize(file, handle, s, position, evaluated[len(evaluated)-1]); err != nil {
+		start, end := max(offset, s.start), min(offset+int64(len(recovered)), s.end)
+		if start >= end {
+			continue
+		}
+		for position, matches := range s.iterateMatches(start, viewBytes(recovered[start-offset:end-offset])) {
+			if err := j.checkByteWithSize(file, handle, s, position, matches); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// iterateMatches yields each distinct list of the updates that match a byte of recovered, with its first offset.
+// More matches explain more, so it ends at a byte whose matches are those of all bytes.
+func (s *segment) iterateMatches(start int64, recovered []byte) iter.Seq2[int64, []int] {
+	listMatches := func(index int, data []byte) []int {
+		return s.appendCandidates(nil, func(u *update) bool {
+			return bytes.Equal(u.getBytes(start+int64(index), len(data)), data)
+		})
+	}
+	return func(yield func(int64, []int) bool) {
+		commonCount := len(listMatches(0, recovered))
+		var yielded [][]int
+		for index := range recovered {
+			matches := listMatches(index, recovered[index:index+1])
+			if slices.ContainsFunc(yielded, func(other []int) bool { return slices.Equal(other, matches) }) {
+				continue
+			}
+			if yielded = append(yielded, matches); !yield(start+int64(index), matches) || len(matches) == commonCount {
+				return
+			}
+		}
+	}
 }
 
 func (j judge) checkByteWithSize(file *object, handle stripefs.Entry, s *segment, position int64, matches []int) error {
