@@ -19,7 +19,7 @@ func TestRealClockInAServerIsRefused(t *testing.T) {
 	for name, statement := range map[string]string{
 		"AfterFunc": "time.AfterFunc(time.Hour, func() {})",
 		"Since":     "println(time.Since(time.Time{}))",
-		"Now":       "fmt.Println(any(time.Now))",
+		"Now":       "panic(time.Now)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			edit := newEdit(storageFile, "readChunk", "buffer :=", "if in.Length == 1<<40 { "+statement+" }; buffer :=")
