@@ -183,7 +183,7 @@ func TestMisplacedServersAreRefused(t *testing.T) {
 }
 
 func TestForeignDisksAreRefused(t *testing.T) {
-	disks := newEmptyDisks(t, 2)
+	disks := newEmptyDisks(t, stripefs.ServerCount)
 	requireNoError(t, disks[0].Create("/notes"))
 	requireError(t, stripefs.Recover(disks), `metadata0: format version is ""`)
 	_, err := stripefs.StartServer(2, disks[0], nil, "ext4-ordered")

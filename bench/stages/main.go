@@ -117,7 +117,7 @@ func measureTrace(path string) (m measurement) {
 		for index, inner := range disks {
 			disks[index] = measuredDisk{inner, &m}
 		}
-		task.RunProgram(program.UseEntryPoint(), disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
+		task.RunProgram(program, disks, func(event int32) bool { return sample.Contains(graph.GetEventNode(event)) })
 	}
 	endStage(nil)
 	_, err = lifecycle.NewRunner(graph, program).Search(protocol.LifecycleRequest{}, lifecycle.Features{})

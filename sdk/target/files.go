@@ -88,6 +88,6 @@ func (s *service) ReadFiles(pair persistence.Set) (result protocol.RecoveredFile
 	readPhase := s.files.sectors.NewCompressingPhase(s.files.fileSystem, &result.Files, &result.SectorNumbers)
 	program.Oracle = append(slices.Clip(program.Oracle), readPhase)
 	hasExecuted := func(event int32) bool { return pair.Contains(s.graph.GetEventNode(event)) }
-	result.Verdict.Failures, result.Verdict.Limits = task.RunProgram(program.UseEntryPoint(), s.files.builder.Build(pair).GetDisks(), hasExecuted)
+	result.Verdict.Failures, result.Verdict.Limits = task.RunProgram(program, s.files.builder.Build(pair).GetDisks(), hasExecuted)
 	return result, nil
 }

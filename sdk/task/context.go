@@ -44,7 +44,12 @@ func IsConcrete(context Context) bool {
 	return isConcrete
 }
 
-func (r *runner) GetDisk(server int) disk.Disk { return &r.disks[server] }
+func (r *runner) GetDisk(server int) disk.Disk {
+	if r.phase.ZeroesCutPages {
+		return zeroingDisk{&r.disks[server]}
+	}
+	return &r.disks[server]
+}
 
 func (r *runner) Spawn(phase, key string) { r.addTask(r.rules.CheckSpawn(phase), key) }
 

@@ -50,6 +50,9 @@ type Phase struct {
 	SharesQueries bool
 	// AllowsWrites lets the tasks of an oracle phase write to the disks. They may not call HasExecutedAny.
 	AllowsWrites bool
+	// ZeroesCutPages makes each Trim first overwrite the bytes that it cuts from its last page with zeros, because some
+	// models reveal them after an extension and a crash. No read can observe that write, so lazy disks omit it.
+	ZeroesCutPages bool
 	// Keys are the tasks that run without being spawned.
 	Keys []string
 	// FallbackPrefix, unless empty, precedes the key of a task that evaluates the crashes which SymbolicContext.RunSymbolically
@@ -81,9 +84,6 @@ type Phase struct {
 type Program struct {
 	Recovery []Phase
 	Oracle   []Phase
-	// Recover, if not nil, is the function that recovers the disks in production, with its syncs.
-	// Replays of whole images call it instead of Recovery, and second crashes interrupt it.
-	Recover func(disks []disk.Disk) error
 	// Scenarios use the system after Recover.
 	Scenarios []Scenario
 	// SelectRanks, if not nil, returns the group of the given ranks, which are ascending.

@@ -17,6 +17,6 @@ func OpenFileSystem(t trace.Indexed) (task.Program, fsview.FileSystem, error) {
 	if err != nil {
 		return task.Program{}, nil, err
 	}
-	program := task.Program{Recovery: stripefs.GetRecoveryPhases(), Oracle: []task.Phase{h.buildStartPhase()}, Recover: stripefs.Recover}
+	program := task.Program{Recovery: stripefs.GetRecoveryProgram().Recovery, Oracle: []task.Phase{h.buildStartPhase()}}
 	return program, fileSystem{h}, nil
 }

@@ -60,14 +60,13 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		}
 	}
 	return task.Program{
-		Recovery: stripefs.GetRecoveryPhases(),
+		Recovery: stripefs.GetRecoveryProgram().Recovery,
 		Oracle: slices.Concat(
 			h.buildFileSystemPhases(),
 			h.buildCheckpointPhases(directories),
 			application.Oracle,
 			[]task.Phase{h.buildNewFilePhase()},
 		),
-		Recover:              stripefs.Recover,
 		BuildContinuedOracle: application.BuildContinuedOracle,
 		SelectRanks:          application.SelectRanks,
 		Scenarios:            slices.Concat(recoveryScenarios, commitScenarios, application.Scenarios),

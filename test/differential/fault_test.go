@@ -42,11 +42,17 @@ func listFaults() []fault {
 		}},
 		{name: "misplaced or corrupt write", changeTrace: corruptWrites},
 		{name: "recovery phase skipped", changeProgram: func(random *rand.Rand, program *task.Program) {
-			program.Recover = nil // It would run the unchanged phases.
-			program.Recovery[1+random.IntN(len(program.Recovery)-1)].Run = func(task.Context, string) error { return nil }
+			pickRepairPhase(random, program).Run = func(task.Context, string) error { return nil }
 		}},
 		{name: "recovery task fails", changeProgram: breakRecoveryTask},
 	}
+}
+
+// pickRepairPhase returns one of the phases from stripefs.GetRecoveryPhases that follow the scan.
+func pickRepairPhase(random *rand.Rand, program *task.Program) *task.Phase {
+	repairs := stripefs.GetRecoveryPhases()
+	name := repairs[1+random.IntN(len(repairs)-1)].Name
+	return &program.Recovery[slices.IndexFunc(program.Recovery, func(phase task.Phase) bool { return phase.Name == name })]
 }
 
 func skipEvents(t *trace.Trace, isSkipped func(*trace.Event) bool) {
@@ -76,8 +82,7 @@ func corruptWrites(random *rand.Rand, t *trace.Trace) {
 // breakRecoveryTask makes the tasks of one phase, for about half of its keys, end in an error, a
 // panic or a limit.
 func breakRecoveryTask(random *rand.Rand, program *task.Program) {
-	program.Recover = nil // It would run the unchanged phases.
-	phase := &program.Recovery[1+random.IntN(len(program.Recovery)-1)]
+	phase := pickRepairPhase(random, program)
 	run, parity, mode := phase.Run, random.IntN(2), random.IntN(4)
 	phase.Run = func(context task.Context, key string) error {
 		err := run(context, key)

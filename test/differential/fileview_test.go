@@ -113,7 +113,7 @@ func (c *testCase) compareFileView(random *rand.Rand, covered *coverage, pairs [
 		var files []image.File
 		whole := program
 		whole.Oracle = append(slices.Clip(whole.Oracle), fileview.NewReadPhase(nestedFileSystem{inner}, &files))
-		task.RunProgram(whole.UseEntryPoint(), image.NewBuilder(c.graph).Build(pair).GetDisks(), func(int32) bool { return false })
+		task.RunProgram(whole, image.NewBuilder(c.graph).Build(pair).GetDisks(), func(int32) bool { return false })
 		recovered, err := image.NewFromFiles(files, int64(c.options.SectorSize))
 		if err != nil {
 			return err

@@ -59,18 +59,18 @@ var lifecycleMutants = append([]Mutant{
 	},
 	{
 		Name: "recovery-without-final-sync", Description: "the trims of recovery are never synced",
-		Edits:    newEdit(recoveryFile, "repairDisks", `return syncDisks(disks)`, `return nil`),
+		Edits:    newEdit(restartFile, "finishRecovery", `syncDisks(context, key)`, `error(nil)`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `.* in (repairChunk|zeroCutPage).*`,
 	},
 	{
 		Name: "recovery-without-first-sync", Description: "recovery acts on operations that a killed server has not synced",
-		Edits:    newEdit(recoveryFile, "repairDisks", `err := syncDisks(disks)`, `err := error(nil)`),
+		Edits:    newEdit(restartFile, "GetRecoveryProgram", `Keys: []string{""}, Run: syncDisks`, `Run: syncDisks`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding, ExtraFindingCount: 1,
 		Title: duringRecovery + `durable (data|name) lost if \w+ in (repairChunk|zeroCutPage|removeOldName) persists before .*`,
 	},
 	{
 		Name: "recovery-keeps-cut-page", Description: "recovery trims a chunk without zeroing the rest of its page",
-		Edits: newEdit("stripefs/restart.go", "Recover", `zeroingDisk{local}`, `local`), Model: "btrfs", CrashedServer: "storage4",
+		Edits: newEdit(restartFile, "GetRecoveryProgram", `nil, true`, `nil, false`), Model: "btrfs", CrashedServer: "storage4",
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `(foreign data|durable data lost) in stripefs.repairChunk`,
 	},
 	{
@@ -93,10 +93,11 @@ var lifecycleMutants = append([]Mutant{
 		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: duringRecovery + `durable data lost after setxattr in trimStaleData.*`,
 	},
 	{
-		Name: "recovery-fast-path", Description: "the entry point skips the phases if no intent exists",
-		Edits: newEdit(recoveryFile, "repairDisks", `failures, limits :=`, `first, _ := disks[0].List(intentsPath)
-			if second, _ := disks[1].List(intentsPath); len(first)+len(second) == 0 { return nil }; failures, limits :=`),
-		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `incomplete recovery in stripefs.Recover`,
+		Name: "recovery-fast-path", Description: "recovery skips its repairs if no intent exists",
+		Edits: newEdit(restartFile, "checkDisks", `hasNewDisk :=`, `first, _ := disks[0].List(intentsPath)
+			if second, _ := disks[1].List(intentsPath); len(first)+len(second) == 0 { return false, nil }; hasNewDisk :=`),
+		Workload: lifecycleFiles, Expected: FilesystemFinding, ExtraFindingCount: 2,
+		Title: `(space not reclaimed|unreadable name|data beyond the size) .*`,
 	},
 	{
 		Name: "sync-all-skips-storage", Description: "SyncAll reaches only the metadata servers",

@@ -52,8 +52,8 @@ func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
 
 func TestNonterminatingRecoverIsUnknown(t *testing.T) {
 	t.Parallel()
-	const repair = "if err := repairDisks(zeroingDisks); err != nil {"
-	mutant := Mutant{Name: "loop", Edits: newEdit("stripefs/restart.go", "Recover", repair, `
+	const repair = "hasNewDisk :="
+	mutant := Mutant{Name: "loop", Edits: newEdit(restartFile, "checkDisks", repair, `
 		for _, local := range disks[:MetadataServerCount] {
 			for names, _ := local.List(intentsPath); len(names) > 0; {
 				names, _ = local.List(intentsPath)
@@ -65,8 +65,8 @@ func TestNonterminatingRecoverIsUnknown(t *testing.T) {
 		t.Fatal(err)
 	}
 	result := runCheck(t, exitUnknown, "--target", targetPath, "--executions", "1", "testdata/restarts/move.star")[0]
-	if len(result.Unexplorable) != 1 || !strings.HasPrefix(result.Unexplorable[0].Source, "stripefs/restart.go:") {
-		t.Errorf("the unexplorable states are %+v, expected one entry that names Recover", result.Unexplorable)
+	if len(result.Unexplorable) != 2 || !strings.HasPrefix(result.Unexplorable[1].Source, "stripefs/restart.go:") {
+		t.Errorf("the unexplorable states are %+v, expected the line of the loop, after one crash and after two", result.Unexplorable)
 	}
 }
 

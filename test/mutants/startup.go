@@ -2,6 +2,7 @@ package mutants
 
 const (
 	startupWorkload = "lifecycle/startup.star"
+	restartFile     = "stripefs/restart.go"
 	membershipFile  = "stripefs/membership.go"
 	firstStartTitle = `cluster unusable after its first start `
 )
@@ -25,19 +26,19 @@ var startupMutants = []Mutant{
 	},
 	{
 		Name: "foreign-disk-recovered", Description: "recovery accepts the disk of another cluster",
-		Edits:    newEdit("stripefs/restart.go", "Recover", `checkMembers(statuses[0].Membership, statuses)`, `error(nil)`),
+		Edits:    newEdit(restartFile, "checkDisks", `checkMembers(statuses[0].Membership, statuses)`, `error(nil)`),
 		Workload: startupWorkload, Expected: FilesystemFinding, Title: `wrong disk accepted in stripefs.Recover`,
 	},
 	{
 		Name: "recovered-flag-never-cleared", Description: "a server that is killed after a recovery restarts without a sync",
-		Edits:    newEdit("stripefs/restart.go", "syncUnlessRecovered", `local.SetAttribute(formatPath, recoveredAttribute, "0")`, `nil`),
+		Edits:    newEdit(restartFile, "syncUnlessRecovered", `local.SetAttribute(formatPath, recoveredAttribute, "0")`, `nil`),
 		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `durable .*`,
 	},
 	{
 		Name: "recovery-trusts-its-flag", Description: "recovery does nothing if a power loss has undone the reset of its flag",
-		Edits: newEdit("stripefs/restart.go", "Recover", `if err := repairDisks(`,
-			`if flag, _ := readNumber(disks[len(disks)-1], formatPath, recoveredAttribute); flag != 0 { return nil }; if err := repairDisks(`),
-		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `incomplete recovery in stripefs.Recover`,
+		Edits: newEdit(restartFile, "checkDisks", `hasNewDisk :=`,
+			`if flag, _ := readNumber(disks[len(disks)-1], formatPath, recoveredAttribute); flag != 0 { return false, nil }; hasNewDisk :=`),
+		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `unreadable name if .* in syncUnlessRecovered`,
 	},
 	{
 		Name: "inherited-length-not-raised", Description: "fsync skips the synced length of a chunk that a killed server has extended",

@@ -91,7 +91,7 @@ func judgeSample(graph *persistence.Graph, program task.Program, stateCount int)
 	for index := range stateCount {
 		crash := DrawCrash(graph, random)
 		hasExecuted := func(event int32) bool { return crash.Contains(graph.GetEventNode(event)) }
-		failures, limits := task.RunProgram(program.UseEntryPoint(), builder.Build(crash).GetDisks(), hasExecuted)
+		failures, limits := task.RunProgram(program, builder.Build(crash).GetDisks(), hasExecuted)
 		if len(failures) > 0 {
 			return fmt.Errorf("state %d: %s: %w; crash %+v", index, failures[0].Damage, &failures[0], graph.EncodeCrash(crash))
 		}

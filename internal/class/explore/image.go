@@ -39,17 +39,8 @@ type oracleRun struct {
 	tables []string
 }
 
-// NewImageJudge returns a judge for the states of graph. Like a replay, it runs program.Recover in place of the recovery phases.
+// NewImageJudge returns a judge for the states of graph.
 func NewImageJudge(graph *persistence.Graph, program task.Program) *ImageJudge {
-	if program.Recover != nil {
-		program.Recovery = []task.Phase{{Name: "recover", Keys: []string{""}, Run: func(context task.Context, _ string) error {
-			disks := make([]disk.Disk, len(graph.Trace.Servers))
-			for server := range disks {
-				disks[server] = context.GetDisk(server)
-			}
-			return program.Recover(disks)
-		}}}
-	}
 	engine := branch.NewEngine(guard.NewTable(graph))
 	builder := image.NewBuilder(graph)
 	crashed := builder.Build(graph.NewSet())

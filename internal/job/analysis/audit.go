@@ -126,18 +126,14 @@ func (u *classUnit) verifyExplanation(explanation *explain.Explanation, samples 
 	if err := a.auditProjection(); err != nil {
 		return err
 	}
-	searched, err := u.searchLifecycle(explanation, samples)
+	searched, err := u.searchLifecycle(explanation)
 	if err != nil {
 		return err
 	}
 	if err := u.addLifecycleResult(explanation, searched); err != nil {
 		return err
 	}
-	// A recovery entry point that fails where the phases pass explains any disagreement.
-	isEntryPointFaulty := slices.ContainsFunc(searched.Findings, func(found report.Finding) bool {
-		return found.Crash != nil && found.Crash.Restart == nil
-	})
-	if err := u.confirmFindings(explanation.Categories); err != nil || isEntryPointFaulty {
+	if err := u.confirmFindings(explanation.Categories); err != nil {
 		return err
 	}
 	return a.auditVerdicts(samples, wholeShard)

@@ -12,7 +12,7 @@ import (
 )
 
 // searchLifecycle returns the findings of restarts and second crashes, which are not confirmed yet.
-func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []sample) (result protocol.LifecycleResult, err error) {
+func (u *classUnit) searchLifecycle(explanation *explain.Explanation) (result protocol.LifecycleResult, err error) {
 	if u.spec.Target.IsZero() && u.graph.Trace.HasCheckerProgram() {
 		return result, nil
 	}
@@ -29,13 +29,8 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation, samples []
 	if u.spec.Target.IsZero() && len(request.Findings) == 0 {
 		return result, nil
 	}
-	for _, s := range samples {
-		if fails, _ := explanation.PredictVerdict(s.Pair); !fails && len(s.Verdict.Failures)+len(s.Verdict.Limits) > 0 {
-			request.FailedSamples = append(request.FailedSamples, s.Pair)
-		}
-	}
 	if passing := u.passingLifecycle; passing != nil {
-		if request.Progress = passing.Progress; len(explanation.Categories)+len(request.FailedSamples) == 0 && !passing.IsDeferred {
+		if request.Progress = passing.Progress; len(explanation.Categories) == 0 && !passing.IsDeferred {
 			u.knownLifecycle = cmp.Or(u.knownLifecycle, passing)
 		}
 	}

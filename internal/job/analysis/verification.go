@@ -134,7 +134,7 @@ func (u *classUnit) executeConfirm(struct{}) (job.Result, error) {
 }
 
 func (u *classUnit) executeLifecycle(loaded loadedExplanation) (job.Result, error) {
-	searched, err := u.searchLifecycle(loaded.explanation, loaded.samples)
+	searched, err := u.searchLifecycle(loaded.explanation)
 	if err != nil {
 		return job.Result{}, err
 	}

@@ -34,7 +34,6 @@ type callArguments struct {
 
 // listCandidates yields one crash per path through a recovery task. In the first execution of a workload,
 // it continues with those around the first occurrences of each callPoint, and those after the last event.
-// It ends with those of iterateEntryPointCrashes.
 func (s *search) listCandidates() iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
 		yieldAll := func(crashes []persistence.Set) bool {
@@ -44,17 +43,14 @@ func (s *search) listCandidates() iter.Seq[persistence.Set] {
 		if len(events) == 0 && !isFirstSearch || !yieldAll(s.findPathCrashes()) {
 			return
 		}
-		if !s.isFurtherExecution() {
-			for _, event := range events {
-				if !yieldAll(buildEventCrashes(s.graph, event)) {
-					return
-				}
-			}
-			if !yieldAll(buildFinalCrashes(s.graph)) {
+		for _, event := range events {
+			if s.isFurtherExecution() || !yieldAll(buildEventCrashes(s.graph, event)) {
 				return
 			}
 		}
-		s.iterateEntryPointCrashes(yield)
+		if !s.isFurtherExecution() {
+			yieldAll(buildFinalCrashes(s.graph))
+		}
 	}
 }
 

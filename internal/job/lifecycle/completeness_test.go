@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
@@ -40,13 +40,8 @@ func runSearch(t *testing.T, graph *persistence.Graph, program task.Program) pro
 	return testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{}, Features{}))(t)
 }
 
-func refuseInterruptedMove(disks []disk.Disk) error {
-	for _, local := range disks {
-		if names, _ := local.List("/intents"); len(names) > 0 {
-			return errors.New("a move is in progress")
-		}
-	}
-	return stripefs.Recover(disks)
+func newPhases(name string, run func(task.Context, string) error) []task.Phase {
+	return []task.Phase{{Name: name, Keys: []string{""}, Run: run}}
 }
 
 func TestLastOfManyScenariosRuns(t *testing.T) {
@@ -80,12 +75,14 @@ func TestRecoverRunsAfterSecondCrashes(t *testing.T) {
 	for _, lockErr := range []error{errors.New("locked"), &task.LimitError{Reason: "endless wait"}} {
 		graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
 		program.Scenarios = program.Scenarios[:1]
-		program.Recover = func(disks []disk.Disk) error {
-			if disks[0].Create("/lock") != nil {
+		createLock := func(context task.Context, _ string) error {
+			if context.GetDisk(0).Create("/lock") != nil {
 				return lockErr
 			}
-			return errors.Join(stripefs.Recover(disks), disks[0].Unlink("/lock"))
+			return nil
 		}
+		removeLock := func(context task.Context, _ string) error { return context.GetDisk(0).Unlink("/lock") }
+		program.Recovery = slices.Concat(newPhases("lock", createLock), program.Recovery, newPhases("unlock", removeLock))
 		_, isLimit := errors.AsType[*task.LimitError](lockErr)
 		if result := runSearch(t, graph, program); (len(result.Limits) > 0) != isLimit || (len(result.Findings) > 0) == isLimit {
 			t.Errorf("%v: got %d findings and the limits %v", lockErr, len(result.Findings), result.Limits)
@@ -93,22 +90,16 @@ func TestRecoverRunsAfterSecondCrashes(t *testing.T) {
 	}
 }
 
-func TestRecoverRunsOnTheLastMoveOfALargeTrace(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the traces are large")
-	}
-	for executionIndex, source := range []string{fmt.Sprintf(moveSource, 16, 3, 5000), fmt.Sprintf(moveSource, 1, 0, 12_000_000)} {
-		graph, program := recordScript(t, source)
-		graph.Trace.Execution.Index, program.Recover, program.Scenarios = executionIndex, refuseInterruptedMove, nil
-		if result := runSearch(t, graph, program); len(result.Findings) != 1 {
-			t.Errorf("execution %d has %d findings, expected 1", executionIndex, len(result.Findings))
-		}
-	}
-}
-
 func TestExplicitEngineRunsRecover(t *testing.T) {
 	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
-	program.Recover = refuseInterruptedMove
+	program.Recovery = append(newPhases("refuse", func(context task.Context, _ string) error {
+		for server := range stripefs.MetadataServerCount {
+			if names, _ := context.GetDisk(server).List("/intents"); len(names) > 0 {
+				return errors.New("a move is in progress")
+			}
+		}
+		return nil
+	}), program.Recovery...)
 	judge, verdictCounts := explore.NewImageJudge(graph, program), map[bool]int{}
 	for state := range graph.EnumerateStates() {
 		verdictCounts[slices.ContainsFunc(testutil.RequireValue(judge.JudgeImage(state))(t), func(rejection explore.Rejection) bool {
@@ -172,8 +163,8 @@ func TestScenariosStayWithinTheLimitsOfPathsAndSteps(t *testing.T) {
 	}
 }
 
-func holdsText(disks []disk.Disk, path, text string) bool {
-	client := stripefs.NewLocalClient(task.Restart{Disks: disks})
+func holdsText(disks stripefs.Disks, path, text string) bool {
+	client := stripefs.NewLocalClient(disks)
 	entry, _ := client.LookupPath(path)
 	data, _ := client.ReadAll(entry, 0, -1)
 	return string(data) == text
@@ -190,37 +181,17 @@ def run(io, rank):
         io.write(log, step, "x")
         io.fsync(log)
 `
-	refuseStep := func(disks []disk.Disk, text string) error {
-		if holdsText(disks, "/state", text) {
-			return errors.New("refused")
-		}
-		return nil
-	}
-	for name, recoverDisks := range map[string]func(disks []disk.Disk, text string) error{
-		"before the phases": func(disks []disk.Disk, text string) error {
-			return errors.Join(refuseStep(disks, text), stripefs.Recover(disks))
-		},
-		"after the phases": func(disks []disk.Disk, text string) error {
-			return errors.Join(stripefs.Recover(disks), refuseStep(disks, text))
-		},
-		"in a goroutine": func(disks []disk.Disk, text string) error {
-			result := make(chan error)
-			go func() { result <- refuseStep(disks, text) }()
-			return errors.Join(<-result, stripefs.Recover(disks))
-		},
-		"without the phases": func(disks []disk.Disk, text string) error {
-			if holdsText(disks, "/state", text) {
-				return nil
+	for expected, text := range []string{"none", "6"} {
+		graph, program := recordScript(t, source)
+		program.Recovery = append(program.Recovery, newPhases("refuse", func(context task.Context, _ string) error {
+			if holdsText(context, "/state", text) {
+				return errors.New("refused")
 			}
-			return stripefs.Recover(disks)
-		},
-	} {
-		for expected, text := range []string{"none", "6"} {
-			graph, program := recordScript(t, source)
-			program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error { return recoverDisks(disks, text) }
-			if result := runSearch(t, graph, program); len(result.Findings) != expected || len(result.Limits) > 0 {
-				t.Errorf("%s: got %d findings and the limits %v, expected %d and none", name, len(result.Findings), result.Limits, expected)
-			}
+			return nil
+		})...)
+		classes := testutil.RequireValue(explore.FindClasses(guard.NewTable(graph), program, explore.Options{}))(t)
+		if len(classes.Leaves) != expected {
+			t.Errorf("with the text %q, got %d failing classes, expected %d", text, len(classes.Leaves), expected)
 		}
 	}
 }
@@ -261,13 +232,6 @@ func TestRestartWhoseDataDependsOnSeveralLossesDoesNotPass(t *testing.T) {
 	}
 }
 
-func TestScenarioWithoutRecoverIsALimit(t *testing.T) {
-	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
-	if program.Recover = nil; len(runSearch(t, graph, program).Limits) == 0 {
-		t.Error("the search has no limit")
-	}
-}
-
 func TestSecondCrashesCoverAllRanksFilesAndSectors(t *testing.T) {
 	const rankCount = 8
 	graph, program := recordScript(t, strings.Replace(fmt.Sprintf(moveSource, rankCount, 1, 10), "100000", "400000", 1))
@@ -291,58 +255,7 @@ func TestSecondCrashesCoverAllRanksFilesAndSectors(t *testing.T) {
 	if err := errors.Join(local.WriteAt(writes[0].Path, []byte("damage"), writes[0].Offset), second.buildGraph()); err != nil {
 		t.Fatal(err)
 	}
-	second.program.Recover = nil
 	if category, _, err := second.findFailure(); category.Finding == nil {
 		t.Errorf("the result is %+v with the error %v, expected a finding", category, err)
 	}
-}
-
-// refusingDisk cannot trim a file with the content "0010".
-type refusingDisk struct{ disk.Disk }
-
-func (d refusingDisk) Trim(path string, size int64) error {
-	content := make([]byte, 4)
-	if _, _ = d.ReadAt(path, content, 0); string(content) == "0010" {
-		return errors.New("refused")
-	}
-	return d.Disk.Trim(path, size)
-}
-
-func TestWrappedDiskThatDependsOnFileContentDoesNotPass(t *testing.T) {
-	graph, program := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "20", 1))
-	program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error {
-		var wrapped []disk.Disk
-		for _, local := range disks {
-			wrapped = append(wrapped, refusingDisk{local})
-		}
-		return stripefs.Recover(wrapped)
-	}
-	if result := runSearch(t, graph, program); len(result.Findings) != 1 {
-		t.Errorf("got %d findings, expected 1", len(result.Findings))
-	}
-}
-
-func TestRecoverThatListsAllChunksPasses(t *testing.T) {
-	const source = "def run(io, rank):\n    for name in 'abcd'.elems():\n        io.write(io.create('/' + name), 0, 'x' * %d)\n"
-	recoverAndList := func(disks []disk.Disk) error {
-		err := stripefs.Recover(disks)
-		for _, local := range disks {
-			_, _ = local.List("/chunks")
-		}
-		return err
-	}
-	requirePass := func(fileSize int) error {
-		graph, program := recordScript(t, fmt.Sprintf(source, fileSize))
-		program.Scenarios, program.Recover = nil, recoverAndList
-		if result := runSearch(t, graph, program); len(result.Findings) > 0 {
-			t.Errorf("got %d findings, expected none", len(result.Findings))
-		} else if len(result.Limits) > 0 {
-			return fmt.Errorf("got the limits %v, expected none", result.Limits)
-		}
-		return nil
-	}
-	if err := requirePass(70000); err != nil {
-		t.Error(err)
-	}
-	testutil.ExpectKnownBug(t, "a correct Recover whose own reads have over 512 combinations of results is UNKNOWN", requirePass(700000))
 }

@@ -7,6 +7,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // composeTrace puts the first crash and the recovery before the events of s.recorded, which it consumes.
@@ -31,7 +32,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 			t.Setup = crashed.AppendSetup(t.Setup, server, newAllocationTest(first, s.firstCrash, int32(server)))
 		}
 	}
-	recoverSite := record.GetFunctionSite(s.runner.program.Recover)
+	recoverSite := record.GetFunctionSite(task.Program.Recover)
 	s.beginEvent = c.addMark(beginLabel, recoverSite)
 	active := c.operator
 	for _, call := range recovery {
@@ -40,7 +41,6 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 		c.addDiskCall(call.Event, call.Site)
 	}
 	c.addMessage(active, c.operator)
-	s.recoveryEnd = int32(len(t.Events))
 	c.addStart(startEvents)
 
 	s.startedEvent = c.addMark(startedLabel, recoverSite)

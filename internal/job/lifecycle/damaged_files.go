@@ -53,6 +53,6 @@ func hashFiles(crashed *image.Image, program task.Program, hasExecuted func(int3
 		return err
 	}
 	program.Oracle = slices.Concat(oracle[:index+1], []task.Phase{{Name: "hash-files", Layer: task.Application, Keys: []string{""}, Run: run}})
-	task.RunProgram(program.UseEntryPoint(), crashed.GetDisks(), hasExecuted)
+	task.RunProgram(program, crashed.GetDisks(), hasExecuted)
 	return digests
 }

@@ -1,4 +1,4 @@
-// Package lifecycle evaluates what follows a crash in production: the real recovery entry point,
+// Package lifecycle evaluates what follows a crash in production: the recovery,
 // the start of the servers, their use, and a second crash during any of these.
 //
 // The writes of a recovery depend on the first crash, so they are not nodes of the first graph. The

@@ -2,18 +2,13 @@ package lifecycle
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strconv"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 func describeChange(call *record.DiskCall) string {
@@ -114,38 +109,6 @@ func (s *search) listAcknowledgedLosses(crash persistence.Set) map[localPath]boo
 		}
 	}
 	return paths
-}
-
-// describeDeviation returns the changes, with their arguments, in which Recover differs from the recovery phases that the class
-// engine has evaluated. Recover has made calls on an image that is equal to crashed, on which the phases run.
-func (r *Runner) describeDeviation(crashed []disk.Disk, calls []record.DiskCall) string {
-	phaseCalls, _ := record.TraceDisks(crashed, func(disks []disk.Disk) error {
-		task.RunProgram(task.Program{Recovery: r.program.Recovery}, disks, nil)
-		return nil
-	})
-	type change struct {
-		op                  trace.Op
-		server              int32
-		path, newPath, name string
-		offset              int64
-		dataHash            uint64
-	}
-	surplus := map[change]int{}
-	for sign, list := range map[int][]record.DiskCall{1: calls, -1: phaseCalls} {
-		for index := range list {
-			if event := &list[index].Event; !event.Op.IsSync() {
-				surplus[change{event.Op, event.Process, event.Path, event.NewPath, event.Name, event.Offset, xxh3.Hash(event.Data)}] += sign
-			}
-		}
-	}
-	var deviations []string
-	for key, count := range surplus {
-		if count != 0 {
-			deviations = append(deviations, fmt.Sprint(key, count))
-		}
-	}
-	slices.Sort(deviations)
-	return strings.Join(deviations, "\x00")
 }
 
 // listVolatileChanges pairs each change of a recovery with the last operation that a second crash can lose on each server.

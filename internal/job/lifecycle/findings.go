@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
-	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
@@ -68,40 +67,6 @@ func (s *search) explainFailure(
 	found := finding.Build(s.graph, failure, witness, []finding.Cause{cause})
 	finding.AttributeToSite(&found, failure)
 	return found
-}
-
-// checkEntryPoint adds a finding if the file system's oracle rejects crash after Recover, and not after the recovery phases.
-// If Recover exceeds a limit that the phases do not, they do not stand for it, and no state has a verdict from them.
-func (s *search) checkEntryPoint(crash persistence.Set) {
-	if s.hasRecoveryLimit || s.hasEntryPointFinding {
-		return
-	}
-	program := s.program
-	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool { return phase.Layer.GetIndex() > 0 })
-	listFailures := func(program task.Program, crash persistence.Set) []task.Failure {
-		failures, _ := task.RunProgram(program, s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash))
-		return failures
-	}
-	evaluate := func(crash persistence.Set) []task.Failure { return listFailures(program.UseEntryPoint(), crash) }
-	site := record.GetFunctionSite(program.Recover)
-	if limits := runAsTask("recover", task.Filesystem, s.builder.Build(crash).GetDisks(), program.Recover).Limits; len(limits) > 0 {
-		if _, phaseLimits := task.RunProgram(task.Program{Recovery: program.Recovery}, s.builder.Build(crash).GetDisks(), nil); phaseLimits == nil {
-			s.addLimit(task.LimitError{Reason: "Recover: " + limits[0].Reason, Source: fmt.Sprint(site.File, ":", site.Line)}, guard.True)
-		}
-		s.hasRecoveryLimit, s.layerLimit = true, 0
-		return
-	}
-	failures, limits := task.RunProgram(program.UseEntryPoint(), s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash))
-	if len(limits) > 0 {
-		s.addLimit(limits[0], s.table.NewSingleton(crash))
-	}
-	if len(failures) > 0 && len(listFailures(program, crash)) == 0 {
-		failure := slices.MinFunc(failures, finding.CompareFailures)
-		found := s.explainFailure(crash, failure, site, evaluate)
-		attributeToEntryPoint(&found, program)
-		s.addFinding(found)
-		s.hasEntryPointFinding = true
-	}
 }
 
 // addScenarioFinding reports a scenario that fails without a second crash.

@@ -2,15 +2,12 @@ package lifecycle
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -45,27 +42,10 @@ func TestPowerLossAfterCopyOfSeveralLossesDoesNotPass(t *testing.T) {
 func TestScenarioThatDependsOnFileContentDoesNotPass(t *testing.T) {
 	graph, program := recordScript(t, strings.Replace(readScript(t, "middle_step"), "1100", "20", 1))
 	program.Scenarios = []task.Scenario{{Name: "use", Layer: task.Filesystem, Run: func(restart task.Restart) (*trace.Trace, error) {
-		if holdsText(restart.Disks, "/state", "0010") {
+		if holdsText(restart, "/state", "0010") {
 			return nil, errors.New("refused")
 		}
 		return &trace.Trace{}, nil
 	}}}
 	testutil.ExpectKnownBug(t, "the built-in scenarios follow representatives only", rejectPass(runSearch(t, graph, program)))
-}
-
-func TestRecoverThatDependsOnSeveralOfManyReadsDoesNotPass(t *testing.T) {
-	graph, program := recordScript(t, strings.Replace(readScript(t, "copied_flags"), "COUNT = 11", "COUNT = 20", 1))
-	program.Scenarios, program.Recover = nil, func(disks []disk.Disk) error {
-		isRefused := true
-		for index, flag := range "01001011010010110100" {
-			isRefused = holdsText(disks, fmt.Sprint("/flag", index), strings.Repeat(string(flag), 8192)) && isRefused
-		}
-		if isRefused {
-			return errors.New("refused")
-		}
-		return stripefs.Recover(disks)
-	}
-	if err := rejectPass(runSearch(t, graph, program)); err != nil {
-		t.Error(err)
-	}
 }

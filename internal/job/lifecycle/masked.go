@@ -36,7 +36,7 @@ func (r *Runner) buildContinuedProgram(skippedSources []string) (program task.Pr
 	if r.program.BuildContinuedOracle == nil {
 		return program, errors.New("the target cannot continue the check of this trace past a failure")
 	}
-	program = task.Program{Recovery: r.program.Recovery, Recover: r.program.Recover}
+	program = task.Program{Recovery: r.program.Recovery}
 	program.Oracle, err = r.program.BuildContinuedOracle(skippedSources)
 	return program, err
 }

@@ -24,9 +24,9 @@ var pathSolverBudget = classSolverBudget
 // findPathCrashes explores recovery on lazy disks, and returns one crash per distinct sequence of
 // changes and syncs that a task of each phase makes.
 func (s *search) findPathCrashes() (crashes []persistence.Set) {
-	s.recoveryPaths = s.explorePaths(s.buildPathPhases(), explore.Options{RunBudget: s.runBudget})
+	paths := s.explorePaths(s.buildPathPhases(), explore.Options{RunBudget: s.runBudget})
 	solver := s.table.NewSolver()
-	for _, leaf := range s.recoveryPaths {
+	for _, leaf := range paths {
 		if leaf.Limit != nil {
 			s.addLimit(*leaf.Limit, leaf.Guard)
 		}

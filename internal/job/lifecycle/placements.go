@@ -59,7 +59,6 @@ func (r *Runner) findPlacement(request protocol.ReplayRequest, scenario *scenari
 		seconds = append(seconds, second)
 	}
 	for _, second := range seconds {
-		clear(r.passedEntryPoints)
 		if category, _, err := second.findFailure(); category.Finding != nil || err != nil {
 			return second.scenario
 		} else if category.Limit != nil {

@@ -25,15 +25,12 @@ type Runner struct {
 	explorationCost int64
 	// knowsPreimages means that the script's oracle has run on all first crashes.
 	knowsPreimages bool
-	// passedEntryPoints holds what findEntryPointFailure has passed during the current request.
-	passedEntryPoints map[entryPointKey]bool
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.
 func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
 	return &Runner{
 		graph: graph, program: program, builder: image.NewBuilder(graph),
-		passedEntryPoints: map[entryPointKey]bool{},
 	}
 }
 
@@ -57,12 +54,11 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 		return replayWitness(r.graph, r.builder, request, program, nil)
 	}
 	index := slices.IndexFunc(r.program.Scenarios, func(s task.Scenario) bool { return s.Name == request.Restart.Scenario })
-	if index < 0 || r.program.Recover == nil {
+	if index < 0 {
 		return result, fmt.Errorf("the target has no restart scenario %q for this trace", request.Restart.Scenario)
 	}
 	var second *secondTrace
 	scenario := r.findPlacement(request, r.selectRanks(&r.program.Scenarios[index], request.Restart.Ranks))
-	clear(r.passedEntryPoints)
 	err = useDisks(r.builder.Build(request.Set), request.Directory, func(disks []disk.Disk) {
 		second, result = r.recordRestart(request.Set, disks, scenario)
 	})
@@ -108,7 +104,7 @@ func replayImage(
 	crashed *image.Image, directory string, program task.Program, hasExecuted func(int32) bool,
 ) (result protocol.ReplayResult, err error) {
 	err = useDisks(crashed, directory, func(disks []disk.Disk) {
-		result.Failures, result.Limits = task.RunProgram(program.UseEntryPoint(), disks, hasExecuted)
+		result.Failures, result.Limits = task.RunProgram(program, disks, hasExecuted)
 	})
 	return result, err
 }

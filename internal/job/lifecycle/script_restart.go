@@ -47,7 +47,7 @@ func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) 
 // searchScriptRestart judges each group of ranks, or leaves that to parts. rejected is protocol.LifecycleRequest.Rejected.
 func (s *search) searchScriptRestart(rejected guard.Exported) {
 	scenario := s.findScriptRestart()
-	if scenario == nil || s.err != nil || s.hasRecoveryLimit || s.graph.Trace.Execution.TestsOnlyStorage() {
+	if scenario == nil || s.err != nil || s.graph.Trace.Execution.TestsOnlyStorage() {
 		return
 	}
 	s.result.OmitsUnexploredCrashes = s.hasUnexploredCrash

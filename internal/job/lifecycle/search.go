@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/class/explain"
-	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -43,12 +42,8 @@ type search struct {
 	layerLimit int
 	// firstFindings are those of the first crashes.
 	firstFindings []report.Finding
-	// hasRecoveryLimit is set once Recover has exceeded a limit, which ends the search.
-	hasRecoveryLimit bool
-	// hasEntryPointFinding is set once Recover has failed where the phases pass. All such failures have one ID.
-	hasEntryPointFinding bool
-	runBudget            int64
-	table                *guard.Table
+	runBudget     int64
+	table         *guard.Table
 	// maySplit is that of the request.
 	maySplit bool
 	// isSpeculative means that the first crashes have not been judged yet.
@@ -59,8 +54,6 @@ type search struct {
 	passing    guard.Guard
 	limits     map[task.LimitError][]guard.Guard
 	firstSyncs map[localPath]int32
-	// recoveryPaths are the leaves of findPathCrashes.
-	recoveryPaths []explore.Leaf
 	// initialSize is the cost of the initial disks and of the client calls.
 	initialSize int64
 	// representatives is indexed as Program.Scenarios.
@@ -71,7 +64,6 @@ type search struct {
 }
 
 func (r *Runner) newSearch(runBudget int64) *search {
-	clear(r.passedEntryPoints)
 	return &search{
 		Runner: r, layerLimit: task.LayerCount, runBudget: runBudget, table: guard.NewTable(r.graph),
 		limits: map[task.LimitError][]guard.Guard{}, representatives: make([][]representative, len(r.program.Scenarios)),
@@ -124,12 +116,9 @@ func measureInitialSize(t *trace.Trace) int64 {
 }
 
 func (s *search) searchScenarios(request protocol.LifecycleRequest) {
-	if s.program.Recover == nil {
+	if len(s.program.Scenarios) == 0 {
 		if s.graph.Trace.Target != "" {
-			s.addCoverage("second crashes were not searched, because the target declares no Recover function", 0, "")
-		}
-		for _, scenario := range s.program.Scenarios {
-			s.addLimit(task.LimitError{Reason: "a scenario needs task.Program.Recover", Source: scenario.Name}, guard.True)
+			s.addCoverage("second crashes were not searched, because the target declares no scenario", 0, "")
 		}
 		return
 	}
@@ -139,14 +128,11 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	for _, server := range s.graph.Trace.Servers {
 		s.seed = xxh3.HashStringSeed(server.Model, s.seed+uint64(server.SectorSize))
 	}
-	for _, crash := range request.FailedSamples {
-		s.checkEntryPoint(crash)
-	}
 	progress := &s.result.Progress
 	if *progress = request.Progress; progress.HasPassedScenarios {
 		s.summary.AddCoverage(progress.Coverage...)
 		s.result.RunCount += progress.RunCount
-	} else if !s.hasRecoveryLimit {
+	} else {
 		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
 		s.runScenarios()
@@ -169,7 +155,7 @@ func (s *search) selectRepresentatives() {
 			continue
 		}
 		earlier = append(earlier, crash)
-		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.hasRecoveryLimit || s.err != nil {
+		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.err != nil {
 			return
 		}
 	}
@@ -181,7 +167,7 @@ func (s *search) runScenarios() {
 		hasMore = false
 		for index, list := range s.representatives {
 			scenario := &s.program.Scenarios[index]
-			if round >= len(list) || s.hasRecoveryLimit || s.err != nil {
+			if round >= len(list) || s.err != nil {
 				continue
 			}
 			hasMore = true
@@ -240,10 +226,12 @@ func (s *search) setFailedLayer(layer task.Layer) { s.layerLimit = min(s.layerLi
 func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	disks := s.builder.Build(crash).GetDisks()
 	calls, result := traceRecovery(disks, s.program.Recover)
-	if !hasPassed(result) || s.addFeature("entry point\x00"+s.describeDeviation(s.builder.Build(crash).GetDisks(), calls)) {
-		if s.checkEntryPoint(crash); !hasPassed(result) {
-			return
+	if !hasPassed(result) {
+		if s.table.Evaluate(s.passing, crash) { // Otherwise the first exploration, with the same phases, reports it.
+			limit := task.LimitError{Reason: "the recording of a recovery did not finish", Source: "recovery"}
+			s.addLimit(limit, s.table.NewSingleton(crash))
 		}
+		return
 	}
 	restart, isPassing := s.newRestart(crash, nil, calls), s.table.Evaluate(s.passing, crash)
 	changes := s.listChanges(crash, calls)

@@ -90,7 +90,7 @@ func newTestProgram(servers []trace.Server, recoverDisks func([]disk.Disk) error
 	}
 	return task.Program{
 		Recovery: []task.Phase{{Name: "redo", Keys: []string{""}, Run: runRecovery}}, Oracle: oracle,
-		Recover: recoverDisks, Scenarios: []task.Scenario{scenario},
+		Scenarios: []task.Scenario{scenario},
 	}
 }
 

@@ -115,7 +115,7 @@ func listRealOutcomes(t *testing.T, random *rand.Rand, g *persistence.Graph, pro
 		}
 		builder := image.NewBuilder(second.graph)
 		for _, secondCrash := range drawCrashes(random, second.graph, 100) {
-			failures, _ := task.RunProgram(second.program.UseEntryPoint(), builder.Build(secondCrash).GetDisks(), nil)
+			failures, _ := task.RunProgram(second.program, builder.Build(secondCrash).GetDisks(), nil)
 			for _, failure := range failures {
 				outcomes[failure.Message] = true
 			}

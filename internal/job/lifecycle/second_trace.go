@@ -41,8 +41,6 @@ type secondTrace struct {
 	program task.Program
 	// beginEvent and startedEvent are the operator's marks before the recovery and after the start of the servers.
 	beginEvent, startedEvent int32
-	// recoveryEnd is the first event after the recovery.
-	recoveryEnd int32
 	// solverStepCount and explorationCost are those of the latest exploration.
 	solverStepCount, explorationCost int64
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
@@ -51,8 +49,14 @@ type secondTrace struct {
 
 // runAsTask calls function with the limits of a task, and converts its error or panic.
 func runAsTask(name string, layer task.Layer, disks []disk.Disk, function func([]disk.Disk) error) (result protocol.ReplayResult) {
-	program := task.Program{Recover: function}.UseEntryPoint()
-	program.Recovery[0].Name, program.Recovery[0].Layer = name, layer
+	run := func(context task.Context, _ string) error {
+		limited := make([]disk.Disk, len(disks))
+		for server := range limited {
+			limited[server] = context.GetDisk(server)
+		}
+		return function(limited)
+	}
+	program := task.Program{Recovery: []task.Phase{{Name: name, Layer: layer, Keys: []string{""}, Run: run}}}
 	result.Failures, result.Limits = task.RunProgram(program, disks, nil)
 	return result
 }
@@ -122,7 +126,7 @@ func (s *secondTrace) buildGraph() (err error) {
 		s.hasExecuted = restart.HasExecuted
 	}
 	if !s.scenario.OracleRecovers {
-		s.program = task.Program{Recovery: s.runner.program.Recovery, Recover: s.runner.program.Recover}
+		s.program = task.Program{Recovery: s.runner.program.Recovery}
 	}
 	if s.program.Oracle, err = s.scenario.BuildOracle(t, restart); err != nil {
 		return fmt.Errorf("oracle of the scenario %q: %w", s.scenario.Name, err)
@@ -180,11 +184,6 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	}()
 	if !s.scenario.isIndependent() {
 		return []explain.Category{{Limit: &task.LimitError{Reason: "the ranks of a restart depend on each other"}}}, classes.RunCount, err
-	}
-	if err == nil && len(classes.Leaves) == 0 && s.program.Recover != nil {
-		if found := s.findEntryPointFailure(start); found.Finding != nil || found.Limit != nil {
-			categories = append(categories, found)
-		}
 	}
 	if err != nil || len(classes.Leaves) == 0 {
 		return categories, classes.RunCount, err

@@ -97,8 +97,6 @@ type ApplicationVerdict struct {
 type LifecycleRequest struct {
 	// FailedLayer is the lowest layer in which a first crash fails, or empty.
 	FailedLayer task.Layer
-	// FailedSamples are pairs that pass in their class, and fail or exceed a limit in a replay.
-	FailedSamples []persistence.Set
 	// Findings are those of the first crashes, and the roots of Rejected are the pairs that do not pass.
 	Findings []report.Finding
 	Rejected guard.Exported
