@@ -22,3 +22,9 @@ default is a count, and the report gives the time that it has covered.
 A rule compared a write's size with its data, and had three exemptions. The oracle now asks whether one linearization
 explains a byte and a bound on the size. `stripefs/oracle/linearization.go` reduces that to one more register, so it
 enumerates no orders. `TestDataRacesMatchEnumeratedLinearizations` does enumerate them.
+
+## What failed: one order per sector under `causal`
+
+A search over the prefixes of a sector's linearizations fixed the three seeds of `TestCausalOracleRequiresOneOrderPerSector`.
+It is not in the product. It rejected a state that the reference accepts in 1 of 700 random races, and a build with it
+did not finish 6 ranks that create and write one sector in 20 CPU seconds, where the release takes 8.
