@@ -40,6 +40,6 @@ an item only if it has a failure and the known causes have changed since. A test
 
 ## Limits
 
-- A second crash is confirmed once per assertion. Another cause of that assertion, which needs another placement of `run`, appears after the fix.
+- A second crash must be confirmed only once per assertion. Its other causes get one derivation each, in the first class that fails.
 - The syncs that surviving data needs are chosen greedily. Several ranks that extend one sector can leave a failure unresolved on the two models above.
 - `continue` repeats the search from its start.

@@ -56,7 +56,8 @@ func (j Job) NewClassRecorder(startServers func() ([]Endpoint, error)) *ClassRec
 	return &ClassRecorder{job: j, payloads: payloadPool{}}
 }
 
-var errNondeterminism = errors.New("the program has made other calls after the same results")
+// ErrNondeterminism is the error of an execution that has left its class.
+var ErrNondeterminism = errors.New("the program has made other calls after the same results")
 
 func (c *ClassRecorder) runPlan(ctx context.Context, selected plan) (*recorder, error) {
 	if err := c.job.validateFields(); err != nil {
@@ -81,7 +82,7 @@ func (c *ClassRecorder) RecordClass(ctx context.Context, task schedule.Task) (*C
 		return nil, err
 	}
 	if !s.controller.HasFollowedTask() {
-		return nil, errNondeterminism
+		return nil, ErrNondeterminism
 	}
 	result, order := s.controller.Finish()
 	for index := range order {

@@ -7,8 +7,9 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// delayBeginnings moves the beginning of each innermost call, and its mark, to the step of its first change, or else to its last step.
-// A rank begins a call before it waits to be selected, so an edge with PrecedesBegin would otherwise lead backwards.
+// delayBeginnings moves the beginning of each innermost call, and its mark, to the step of its first change, or else
+// to its last step. A rank begins a call before it waits to be selected, so an edge with PrecedesBegin would otherwise
+// lead backwards.
 func (c *Class) delayBeginnings() {
 	t := c.Trace
 	beginTimes, isFixed := make([]int32, len(t.Calls)), make([]bool, len(t.Calls))

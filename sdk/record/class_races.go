@@ -28,7 +28,8 @@ func (c *Class) listRaces(events []trace.Event, executed []ClassStep, positions 
 	for later := range c.Steps {
 		for _, earlier := range c.Steps[later].Predecessors {
 			race := trace.Race{OuterMessage: findRequest(earlier), InnerMessage: findRequest(later)}
-			if min(race.OuterMessage, race.InnerMessage) != trace.None && c.Steps[earlier].Name != "" && c.Steps[later].Name != "" {
+			if min(race.OuterMessage, race.InnerMessage) != trace.None && c.Steps[earlier].Name != "" &&
+				c.Steps[later].Name != "" {
 				race.Description = c.Steps[earlier].describeCall() + " runs before " + c.Steps[later].describeCall()
 				races = append(races, race)
 			}

@@ -23,7 +23,7 @@ func (c *ClassRecorder) RecordLinearization(
 		return nil, err
 	}
 	if !slices.Equal(r.listReturnedRanks(), class.hasReturned) {
-		return nil, errNondeterminism
+		return nil, ErrNondeterminism
 	}
 	r.trace.Execution.Races = class.listRaces(r.trace.Events, s.steps, positions)
 	r.removeFailedCalls()

@@ -23,7 +23,8 @@ const (
 	deferredSize = 24_000
 	// sizeLimit is the record.Stage.SizeLimit that server processes reach in about a quarter of a second.
 	sizeLimit = 10_000
-	// recordingFactor is the work of a unit of the selection, relative to that of the first execution, which it records again.
+	// recordingFactor is the work of a unit of the selection, relative to that of the first execution, which it records
+	// again.
 	recordingFactor = 5
 )
 
@@ -77,8 +78,9 @@ func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Sele
 	return selector
 }
 
-// NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has started
-// that command, a costly selection is then left to other work units. It needs RecordWorkload and BuildClientPhases.
+// NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has
+// started that command, a costly selection is then left to other work units. It needs RecordWorkload and
+// BuildClientPhases.
 func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 	switch os.Getenv(protocol.DeferralVariable) {
 	case protocol.MayDefer:
@@ -131,7 +133,10 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.
 	return s.continueSelection(request, 2*explore.DefaultWorkBudget)
 }
 
-func (s *service) continueSelection(request protocol.SelectionRequest, unitWork explore.Work) (result protocol.SelectionResult, err error) {
+func (s *service) continueSelection(
+	request protocol.SelectionRequest,
+	unitWork explore.Work,
+) (result protocol.SelectionResult, err error) {
 	var selector *judge.Selector
 	var decodingErr error
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {

@@ -43,7 +43,11 @@ func selectInUnits(t *testing.T, unitWork explore.Work) (content []byte, partCou
 		RecordWorkload: workload.Options{}.RecordSource,
 	}}
 	request := protocol.SelectionRequest{RecordRequest: protocol.RecordRequest{
-		Workload:   trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(racingScript)}, ExecutionLimit: 1},
+		Workload: trace.Workload{
+			Main:           "a.star",
+			Files:          map[string][]byte{"a.star": []byte(racingScript)},
+			ExecutionLimit: 1,
+		},
 		Servers:    testutil.RequireValue(workload.Options{}.GetServers())(t),
 		OutputPath: filepath.Join(t.TempDir(), "a.trace"),
 	}}

@@ -33,9 +33,15 @@ func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (exec
 			if random.IntN(16) == 0 {
 				priorities = random.Perm(job.RankCount)
 			}
-			return slices.MinFunc(enabled, func(a, b int) int { return priorities[class.Steps[a].Rank] - priorities[class.Steps[b].Rank] })
+			return slices.MinFunc(
+				enabled,
+				func(a, b int) int { return priorities[class.Steps[a].Rank] - priorities[class.Steps[b].Rank] },
+			)
 		}
-		executions = append(executions, testutil.RequireValue(recorder.RecordLinearization(t.Context(), class, selectStep, servers))(t))
+		executions = append(
+			executions,
+			testutil.RequireValue(recorder.RecordLinearization(t.Context(), class, selectStep, servers))(t),
+		)
 	}
 	return executions
 }
@@ -50,8 +56,15 @@ func TestEachContractFailureIsConfirmedOrRightlyRefuted(t *testing.T) {
 		for position, index := range random.Perm(len(generated.facts))[:min(2+random.IntN(4), len(generated.facts))] {
 			literals = append(literals, strings.Repeat("not ", position%2)+generated.facts[index])
 		}
-		source := generated.script + fmt.Sprintf("def check(io):\n  if %s: fail('forbidden')\n", strings.Join(literals, " and "))
-		selected := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1, MetadataModel: model, StorageModel: model})
+		source := generated.script + fmt.Sprintf(
+			"def check(io):\n  if %s: fail('forbidden')\n",
+			strings.Join(literals, " and "),
+		)
+		selected := recordScript(
+			t,
+			source,
+			workload.Options{NewSelector: newSelector, ExecutionLimit: 1, MetadataModel: model, StorageModel: model},
+		)
 		switch messages := selected[len(selected)-1].Execution.Errors; {
 		case len(messages) > 0:
 			t.Errorf("seed %d on %s: the selection has the errors %q for\n%s", seed, model, messages, source)
@@ -84,10 +97,21 @@ def check(io):
         fail("reordered")
 `
 	for condition, expected := range map[string]bool{"True": true, `not io.exists("/b/lost")`: false} {
-		executions := recordScript(t, fmt.Sprintf(source, condition), workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
+		executions := recordScript(
+			t,
+			fmt.Sprintf(source, condition),
+			workload.Options{NewSelector: newSelector, ExecutionLimit: 1},
+		)
 		requireNoScheduleErrors(t, executions)
-		if fails := hasFailure(t, executions); fails != expected || !fails && countCoverage(executions[0], "refuted_failures") == 0 {
-			t.Errorf("with %s, an execution fails: %v, expected %v; the coverage is %+v", condition, fails, expected, executions[0].Execution.Coverage)
+		if fails := hasFailure(t, executions); fails != expected ||
+			!fails && countCoverage(executions[0], "refuted_failures") == 0 {
+			t.Errorf(
+				"with %s, an execution fails: %v, expected %v; the coverage is %+v",
+				condition,
+				fails,
+				expected,
+				executions[0].Execution.Coverage,
+			)
 		}
 	}
 }

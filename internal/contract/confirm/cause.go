@@ -44,7 +44,8 @@ const (
 	ownBeginning
 	// precedingTrigger is the beginning of the rank's previous call at cause.trigger.
 	precedingTrigger
-	// concurrentTrigger is that of any call at cause.trigger in the same phase, or else in the latest earlier phase that has one.
+	// concurrentTrigger is that of any call at cause.trigger in the same phase, or else in the latest earlier phase that
+	// has one.
 	concurrentTrigger
 	// traceStart is the deadline of a call without which the initial disks fail.
 	traceStart
@@ -57,7 +58,15 @@ func findCause(table *guard.Table, assertion Assertion, failing guard.Guard, mod
 	g := table.GetGraph()
 	fails := func(set persistence.Set) bool { return table.Evaluate(failing, set) }
 	witness, found := finding.Explain(g, closeCube(g, model), fails)
-	pending, trigger := finding.GetCall(g, task.Application, found.First), finding.GetCall(g, task.Application, found.Second)
+	pending, trigger := finding.GetCall(
+		g,
+		task.Application,
+		found.First,
+	), finding.GetCall(
+		g,
+		task.Application,
+		found.Second,
+	)
 	if found.Kind == report.Atomicity {
 		pending, trigger = trigger, pending
 	}
@@ -159,7 +168,10 @@ func excludeCauses(table *guard.Table, callNodes [][]persistence.Node, assertion
 		for _, node := range nodes {
 			isForced[node] = hasPassed[index]
 		}
-		conditions = append(conditions, table.Or(hasPassed[index].Not(), table.And(listLiterals(table, guard.Cube{In: nodes})...)))
+		conditions = append(
+			conditions,
+			table.Or(hasPassed[index].Not(), table.And(listLiterals(table, guard.Cube{In: nodes})...)),
+		)
 	}
 	rewrite := func(f guard.Guard) guard.Guard { return f }
 	if len(conditions) > 0 {

@@ -53,7 +53,8 @@ func newClassIndex(class *record.Class, g *graph.Graph, placement record.Placeme
 	x.indexSteps()
 	x.indexChanges()
 	for index, call := range g.Trace.Calls {
-		if len(x.callNodes[index]) == 0 && call.End != trace.None { // On real servers, a sync may store what the calls before it lack.
+		if len(x.callNodes[index]) == 0 &&
+			call.End != trace.None { // On real servers, a sync may store what the calls before it lack.
 			x.callNodes[index] = []persistence.Node{g.GetEventNode(call.End)}
 		}
 	}
@@ -86,14 +87,20 @@ func (x *classIndex) indexSteps() {
 		if last := lastSteps[current.Rank]; last >= 0 && x.Steps[last].Phase == current.Phase {
 			predecessors = []int{last}
 		}
-		x.predecessors, lastSteps[current.Rank] = append(x.predecessors, slices.Concat(predecessors, current.Predecessors)), index
+		x.predecessors, lastSteps[current.Rank] = append(
+			x.predecessors,
+			slices.Concat(predecessors, current.Predecessors),
+		), index
 		laterNode := noNode
-		if position, _ := slices.BinarySearch(recordedEvents[current.Rank], current.FirstEvent); position < len(graphEvents[current.Rank]) {
+		if position, _ := slices.BinarySearch(recordedEvents[current.Rank], current.FirstEvent); position < len(
+			graphEvents[current.Rank],
+		) {
 			laterNode = x.graph.GetEventNode(graphEvents[current.Rank][position])
 		}
 		x.laterNodes = append(x.laterNodes, laterNode)
 		isOnServer := func(event trace.Event) bool { return int(event.Process) < len(x.Trace.Servers) }
-		if current.Call != trace.None && slices.ContainsFunc(x.Trace.Events[current.FirstEvent:current.EndEvent], isOnServer) {
+		if current.Call != trace.None &&
+			slices.ContainsFunc(x.Trace.Events[current.FirstEvent:current.EndEvent], isOnServer) {
 			x.requestSteps[current.Call] = append(x.requestSteps[current.Call], index)
 		}
 	}
@@ -124,7 +131,14 @@ func (x *classIndex) locateDirectories(ids []uint64) (locations []location) {
 
 // locateFile returns the server on which the data of a file starts.
 func (x *classIndex) locateFile(id uint64) location {
-	return location{object: object{id: id, isFile: true, recordedServer: x.placement.GetFirstStorage(id), serverCount: x.placement.StorageCount}}
+	return location{
+		object: object{
+			id:             id,
+			isFile:         true,
+			recordedServer: x.placement.GetFirstStorage(id),
+			serverCount:    x.placement.StorageCount,
+		},
+	}
 }
 
 func (x *classIndex) indexChanges() {
@@ -172,14 +186,18 @@ func (x *classIndex) locateMetadata(located *locatedChange, directoryIDs []uint6
 	located.locations = x.locateDirectories(directoryIDs)
 	located.isGuaranteed = x.placement.HasLocalChanges
 	for _, at := range located.locations {
-		index := slices.IndexFunc(diskEvents, func(event int32) bool { return int(t.Events[event].Process) == at.object.recordedServer })
+		index := slices.IndexFunc(
+			diskEvents,
+			func(event int32) bool { return int(t.Events[event].Process) == at.object.recordedServer },
+		)
 		if index < 0 {
 			located.isGuaranteed = false
 			continue
 		}
 		event := &t.Events[diskEvents[index]]
 		located.stepIndex = x.findStep(event.Call, diskEvents[index])
-		located.isGuaranteed = located.isGuaranteed && event.Op != trace.Write && persistence.OrdersNames(t.Servers[event.Process].Model)
+		located.isGuaranteed = located.isGuaranteed && event.Op != trace.Write &&
+			persistence.OrdersNames(t.Servers[event.Process].Model)
 	}
 }
 

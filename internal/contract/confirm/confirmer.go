@@ -53,6 +53,11 @@ func (c *Confirmer) CountRefutations() int { return len(c.refutedCubes) }
 // ResolveSuspect reports whether each crash of suspect is refuted, or has a cause that a recorded execution has too.
 func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error) {
 	table := c.index.graph.Table
+	for _, sample := range suspect.Samples {
+		if _, err := c.resolveModel(suspect, sample, guard.True); err != nil {
+			return false, err
+		}
+	}
 	// openCubes were neither refuted nor reproduced. A later cause may still cover them.
 	var openCubes []guard.Guard
 	for {
@@ -76,7 +81,11 @@ func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error)
 }
 
 // resolveModel refutes model or finds a new cause, and otherwise returns an open cube that includes model.
-func (c *Confirmer) resolveModel(suspect Suspect, model guard.Cube, lacksCauses guard.Guard) (open guard.Guard, err error) {
+func (c *Confirmer) resolveModel(
+	suspect Suspect,
+	model guard.Cube,
+	lacksCauses guard.Guard,
+) (open guard.Guard, err error) {
 	table := c.index.graph.Table
 	failing, solver := table.Or(suspect.Guards...), table.NewSolver()
 	// Most literals of an implicant only say how the check has passed its earlier steps.
@@ -110,7 +119,8 @@ func (c *Confirmer) reproduceCube(suspect Suspect, cube guard.Cube) (hasNewCause
 		for _, model := range []serverModel{metadataJournals, dataJournals, guaranteedServers} {
 			plan, isFound := c.index.derivePlan(cube, restartChanges, model)
 			current := attempt{plan, suspect.IsSecondCrash}
-			if !isFound || slices.ContainsFunc(c.attempts, func(other attempt) bool { return reflect.DeepEqual(other, current) }) {
+			if !isFound ||
+				slices.ContainsFunc(c.attempts, func(other attempt) bool { return reflect.DeepEqual(other, current) }) {
 				continue
 			}
 			c.attempts = append(c.attempts, current)

@@ -7,7 +7,8 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 )
 
-// searchStepBudget limits one call of problem.solveConstraints. A step visits one step of the problem, or one assignment.
+// searchStepBudget limits one call of problem.solveConstraints. A step visits one step of the problem, or one
+// assignment.
 const searchStepBudget = 1 << 24
 
 // outcome is what a crash requires of a change.
@@ -74,7 +75,8 @@ func (s *step) hasLoss() bool {
 	return slices.ContainsFunc(s.changes, func(c change) bool { return c.outcome == lost })
 }
 
-// literal states that the step earlier precedes the step later or, if they are equal, whether two locations share a server.
+// literal states that the step earlier precedes the step later or, if they are equal, whether two locations share a
+// server.
 type literal struct {
 	earlier, later int
 	first, second  location
@@ -136,7 +138,8 @@ func (p *problem) searchSolution(assumptions []literal) (candidate solution, isF
 		return candidate, false
 	}
 	candidate = solution{order: p.sortSteps(assumptions), servers: map[object]int{}}
-	if len(candidate.order) < len(p.steps) || !p.assignServers(candidate, slices.DeleteFunc(slices.Clone(assumptions), literal.isOrder)) {
+	if len(candidate.order) < len(p.steps) ||
+		!p.assignServers(candidate, slices.DeleteFunc(slices.Clone(assumptions), literal.isOrder)) {
 		return candidate, false
 	}
 	reason, isForced := p.findForcedLoss(candidate, assumptions)

@@ -16,7 +16,11 @@ var testObjects = []object{
 
 func generateChange(random *rand.Rand) change {
 	selected := testObjects[random.IntN(len(testObjects))]
-	generated := change{outcome: outcome(random.IntN(3)), locations: []location{{object: selected}}, syncTargets: []syncTarget{{id: selected.id}}}
+	generated := change{
+		outcome:     outcome(random.IntN(3)),
+		locations:   []location{{object: selected}},
+		syncTargets: []syncTarget{{id: selected.id}},
+	}
 	if other := testObjects[random.IntN(3)]; selected.isFile {
 		generated.locations[0].offset = random.IntN(selected.serverCount)
 	} else if other != selected && random.IntN(3) == 0 {
@@ -55,7 +59,10 @@ func isSolution(p *problem, candidate solution) bool {
 	journals, forcedLengths := map[server][]change{}, map[server]int{}
 	for position, index := range candidate.order {
 		current := p.steps[index]
-		if slices.ContainsFunc(current.predecessors, func(earlier int) bool { return !slices.Contains(candidate.order[:position], earlier) }) {
+		if slices.ContainsFunc(
+			current.predecessors,
+			func(earlier int) bool { return !slices.Contains(candidate.order[:position], earlier) },
+		) {
 			return false
 		}
 		for _, c := range current.changes {
@@ -95,7 +102,11 @@ func enumerateSolutions(p *problem, candidate solution, objectIndex int) (isFoun
 	isPending := func(index int) bool { return !slices.Contains(candidate.order, index) }
 	for index := 0; !isFound && index < len(p.steps); index++ {
 		if isPending(index) && !slices.ContainsFunc(p.steps[index].predecessors, isPending) {
-			isFound = enumerateSolutions(p, solution{append(slices.Clip(candidate.order), index), candidate.servers}, objectIndex)
+			isFound = enumerateSolutions(
+				p,
+				solution{append(slices.Clip(candidate.order), index), candidate.servers},
+				objectIndex,
+			)
 		}
 	}
 	return isFound || len(candidate.order) == len(p.steps) && isSolution(p, candidate)
@@ -107,7 +118,8 @@ func TestSolverAgreesWithEnumeration(t *testing.T) {
 		p := generateProblem(rand.New(rand.NewPCG(seed, 0)))
 		found, answer := p.solveConstraints()
 		counts[answer]++
-		if _, movesRoot := found.servers[testObjects[0]]; answer == guard.Satisfiable && (movesRoot || !isSolution(p, found)) {
+		if _, movesRoot := found.servers[testObjects[0]]; answer == guard.Satisfiable &&
+			(movesRoot || !isSolution(p, found)) {
 			t.Fatalf("seed %d: %+v does not solve %+v", seed, found, p.steps)
 		}
 		if answer != guard.Satisfiable && enumerateSolutions(p, solution{servers: map[object]int{}}, 1) {

@@ -21,7 +21,11 @@ const (
 )
 
 // buildProblem returns the steps that the smallest crash of cube with syncs needs, and the index of each in x.Steps.
-func (x *classIndex) buildProblem(cube guard.Cube, syncs []lengthSync, model serverModel) (p *problem, stepIndexes []int) {
+func (x *classIndex) buildProblem(
+	cube guard.Cube,
+	syncs []lengthSync,
+	model serverModel,
+) (p *problem, stepIndexes []int) {
 	for _, added := range syncs {
 		for _, call := range []int32{added.sync, x.Steps[added.writeStep].Call} {
 			cube.In = append(slices.Clip(cube.In), x.graph.GetEventNode(x.graph.Trace.Calls[call].Begin))
@@ -77,7 +81,8 @@ func (x *classIndex) buildProblem(cube guard.Cube, syncs []lengthSync, model ser
 	return p, stepIndexes
 }
 
-// crashView is the input of addCall. positions maps the indexes of record.Class.Steps to those of problem.steps, or to -1.
+// crashView is the input of addCall. positions maps the indexes of record.Class.Steps to those of problem.steps, or to
+// -1.
 type crashView struct {
 	included, excluded persistence.Set
 	positions          []int
@@ -154,7 +159,11 @@ func (x *classIndex) isRefuted(cube guard.Cube) bool {
 }
 
 // derivePlan returns an execution in which servers that follow model have cube, and then restartChanges.
-func (x *classIndex) derivePlan(cube guard.Cube, restartChanges []secondcrash.Change, model serverModel) (plan Plan, isFound bool) {
+func (x *classIndex) derivePlan(
+	cube guard.Cube,
+	restartChanges []secondcrash.Change,
+	model serverModel,
+) (plan Plan, isFound bool) {
 	syncs, _ := x.selectLengthSyncs(cube, model)
 	p, stepIndexes := x.buildProblem(cube, syncs, model)
 	x.addRestart(p, restartChanges, model)

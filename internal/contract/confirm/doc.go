@@ -3,7 +3,8 @@
 // The solver's model of a failure is a cube: events that have run, changes that have persisted, and changes that are
 // lost. The contract graph has no servers, so it does not know that a server's journal forces a lost change when a
 // later one persists there. Whether that happens depends on two choices: the order of the steps that the class leaves
-// unordered, and the servers of directories and files. The package searches both exhaustively, and ends in one of three ways:
+// unordered, and the servers of directories and files. The package searches both exhaustively, and ends in one of three
+// ways:
 //
 //   - A choice forces no lost change, and its execution on real servers fails: the failure is confirmed. The crashes
 //     that a fix of its cause would remove are excluded, and the search continues with the others.

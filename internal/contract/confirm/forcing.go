@@ -64,7 +64,8 @@ func (p *problem) findForcedLoss(candidate solution, assumptions []literal) (sho
 		for changeIndex, current := range p.steps[stepIndex].changes {
 			for _, later := range durableChanges {
 				isSameStep := later.stepIndex == stepIndex
-				if current.outcome != lost || positions[later.stepIndex] < positions[stepIndex] || isSameStep && later.changeIndex < changeIndex {
+				if current.outcome != lost || positions[later.stepIndex] < positions[stepIndex] ||
+					isSameStep && later.changeIndex < changeIndex {
 					break
 				}
 				if p.steps[later.stepIndex].isRestart != p.steps[stepIndex].isRestart {
@@ -97,7 +98,10 @@ func (p *problem) findDescendants(ancestorIndex int) []bool {
 	isDescendant := make([]bool, len(p.steps))
 	isDescendant[ancestorIndex] = true
 	for index := ancestorIndex + 1; index < len(p.steps); index++ {
-		isDescendant[index] = slices.ContainsFunc(p.steps[index].predecessors, func(earlier int) bool { return isDescendant[earlier] })
+		isDescendant[index] = slices.ContainsFunc(
+			p.steps[index].predecessors,
+			func(earlier int) bool { return isDescendant[earlier] },
+		)
 	}
 	return isDescendant
 }

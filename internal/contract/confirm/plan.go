@@ -10,7 +10,8 @@ import (
 
 // Plan selects one execution of a class. The zero value is its recorded one.
 type Plan struct {
-	// StepOrder has the indexes in record.Class.Steps that run before the crash. The others follow in their recorded order.
+	// StepOrder has the indexes in record.Class.Steps that run before the crash. The others follow in their recorded
+	// order.
 	StepOrder []int
 	Servers   record.Assignment
 	// MovesDirectories and MovesFiles say how Servers differs from the placement of the recorded execution.
@@ -18,7 +19,12 @@ type Plan struct {
 }
 
 // RecordPlan returns the execution of class that plan selects.
-func RecordPlan(ctx context.Context, recorder *record.ClassRecorder, class *record.Class, plan Plan) (*trace.Trace, error) {
+func RecordPlan(
+	ctx context.Context,
+	recorder *record.ClassRecorder,
+	class *record.Class,
+	plan Plan,
+) (*trace.Trace, error) {
 	positions := make([]int, len(class.Steps))
 	for index := range positions {
 		positions[index] = len(plan.StepOrder) + index

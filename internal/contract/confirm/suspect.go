@@ -35,6 +35,8 @@ type Suspect struct {
 	// Message is that of one of its failures.
 	Message string
 	Guards  []guard.Guard
+	// Samples are crashes in Guards that may have different causes, of a kind that no Cause excludes. Each is tried once.
+	Samples []guard.Cube
 	// ListRestartChanges, for a second crash, returns what a cube requires of the restart, in order.
 	ListRestartChanges func(guard.Cube) []secondcrash.Change
 }

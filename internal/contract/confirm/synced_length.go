@@ -20,7 +20,11 @@ type lengthSync struct {
 
 // listLengthSyncs returns the alternatives under which c can survive in a crash of cube. isNeeded is false if the setup
 // has synced a sufficient length. writeIndex is the call of c.
-func (x *classIndex) listLengthSyncs(cube guard.Cube, writeIndex int, c locatedChange) (alternatives []lengthSync, isNeeded bool) {
+func (x *classIndex) listLengthSyncs(
+	cube guard.Cube,
+	writeIndex int,
+	c locatedChange,
+) (alternatives []lengthSync, isNeeded bool) {
 	var writeSteps []int
 	var syncs []int32
 	isNeeded, truncateStep := true, -1
@@ -48,7 +52,8 @@ func (x *classIndex) listLengthSyncs(cube guard.Cube, writeIndex int, c locatedC
 		write := x.Steps[writeStep]
 		for _, sync := range syncs {
 			lastStep := slices.Max(x.requestSteps[sync])
-			precedesWrite := x.Steps[lastStep].Phase < write.Phase || x.Steps[lastStep].Rank == write.Rank && lastStep < writeStep
+			precedesWrite := x.Steps[lastStep].Phase < write.Phase ||
+				x.Steps[lastStep].Rank == write.Rank && lastStep < writeStep
 			if !precedesWrite && slices.Max(x.requestSteps[write.Call]) > truncateStep {
 				alternatives = append(alternatives, lengthSync{writeStep, sync, c.syncTargets[len(c.syncTargets)-1]})
 			}

@@ -53,7 +53,9 @@ type evaluation struct {
 
 func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error) {
 	class, err := s.recorder.RecordClass(ctx, item.Task)
-	if err != nil {
+	if _, isLimit := errors.AsType[record.LimitError](err); isLimit {
+		return Outcome{IsUnrecorded: true, Limits: []string{err.Error()}}, nil
+	} else if err != nil {
 		return Outcome{}, err
 	}
 	e := &evaluation{ctx: ctx, selector: s, item: item, class: class}
@@ -99,7 +101,8 @@ func (e *evaluation) evaluateClass() error {
 		e.addSecondCrashItems(g.Table, suspects)
 	}
 	e.LacksGraph = e.LacksGraph || !isComplete
-	if err = e.resolveSuspects(g, suspects); err == nil && e.item.Part == nil && (e.LacksGraph || e.hasStrongerContract()) {
+	if err = e.resolveSuspects(g, suspects); err == nil && e.item.Part == nil &&
+		(e.LacksGraph || e.hasStrongerContract()) {
 		err = e.evaluateRecording()
 	}
 	return err
@@ -157,7 +160,10 @@ func (e *evaluation) resolveSuspects(g *graph.Graph, suspects []confirm.Suspect)
 	if len(suspects) == 0 {
 		return nil
 	}
-	budget := confirmationWorkPerRun*min(e.selector.getRunBudget(), 1<<40) + confirmationFactor*(e.RecordingWork+e.EvaluationWork)
+	budget := confirmationWorkPerRun*min(
+		e.selector.getRunBudget(),
+		1<<40,
+	) + confirmationFactor*(e.RecordingWork+e.EvaluationWork)
 	if err := e.exploreFirstExecution(); err != nil {
 		return err
 	}
@@ -200,10 +206,9 @@ func (e *evaluation) ChargeWork(work explore.Work) (isOverBudget bool) {
 // getKnowledge makes the outcome depend on the knowledge of the loop, and returns its own copy.
 func (e *evaluation) getKnowledge() *Knowledge {
 	if known := e.selector.Progress.Knowledge; e.Knowledge == nil {
-		e.BaseVersion = known.getVersion()
-		e.Knowledge = &Knowledge{
-			slices.Clip(known.Causes), slices.Clip(known.Executions), slices.Clip(known.CallSites), slices.Clip(known.ExploredFirst),
-		}
+		known.Causes, known.Executions = slices.Clip(known.Causes), slices.Clip(known.Executions)
+		known.CallSites, known.ExploredFirst = slices.Clip(known.CallSites), slices.Clip(known.ExploredFirst)
+		e.Knowledge, e.BaseVersion = &known, known.getVersion()
 	}
 	return e.Knowledge
 }

@@ -1,10 +1,10 @@
-// Package judge covers a program in all its schedules and placements. For each class of the schedule search it evaluates the
-// contract graph once, confirms the failures on real servers, and selects the executions that have them.
+// Package judge covers a program in all its schedules and placements. For each class of the schedule search it
+// evaluates the contract graph once, confirms the failures on real servers, and selects the executions that have them.
 //
-// The result is defined by one sequential loop: take the first Item of Progress.Queue, evaluate it, and add its Outcome.
-// An Outcome is a function of its Item and of the known causes, so other processes may evaluate later items in advance.
-// The loop repeats such an evaluation if it has used causes that have changed since. The result therefore does not depend
-// on the division. See journal/confirmation.md.
+// The result is defined by one sequential loop: take the first Item of Progress.Queue, evaluate it, and add its
+// Outcome. An Outcome is a function of its Item and of the known causes, so other processes may evaluate later items
+// in advance. The loop repeats such an evaluation if it has used causes that have changed since. The result therefore
+// does not depend on the division. See journal/confirmation.md.
 package judge
 
 import (
@@ -51,6 +51,8 @@ type Knowledge struct {
 	CallSites []confirm.CallSite
 	// ExploredFirst lists the values of Item.IsSecondCrash for which Causes has those of the first execution.
 	ExploredFirst []bool
+	// HasUndecidedExecution is whether one of Executions is retained because it is too costly to explore in one unit.
+	HasUndecidedExecution bool
 }
 
 func (k Knowledge) getVersion() int { return len(k.Causes) + len(k.Executions) + len(k.ExploredFirst) }
@@ -58,6 +60,8 @@ func (k Knowledge) getVersion() int { return len(k.Causes) + len(k.Executions) +
 // Outcome is the result of an Item.
 type Outcome struct {
 	Class schedule.Result
+	// IsUnrecorded means that the execution has exceeded a limit of the recorder. The search cannot continue without it.
+	IsUnrecorded bool
 	// Knowledge is nil unless the class has a failure. It then extends the knowledge whose version was BaseVersion.
 	Knowledge   *Knowledge
 	BaseVersion int
@@ -88,9 +92,9 @@ type Progress struct {
 	OpenItems  []OpenItem
 	Limits     []string
 
-	LacksGraph, IsSampling                 bool
-	ItemCount, ClassCount, RefutationCount int
-	Work                                   explore.Work
+	LacksGraph, IsSampling, IsSearchAborted bool
+	ItemCount, ClassCount, RefutationCount  int
+	Work                                    explore.Work
 }
 
 // addOutcome removes the first item of the queue, unless outcome is outdated.
@@ -100,7 +104,7 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 		return false
 	}
 	p.Queue, p.ItemCount, p.Work = p.Queue[1:], p.ItemCount+1, p.Work+outcome.RecordingWork
-	if !item.IsKnownClass {
+	if p.IsSearchAborted = p.IsSearchAborted || outcome.IsUnrecorded; !item.IsKnownClass && !outcome.IsUnrecorded {
 		if !p.Search.AddResult(outcome.Class) {
 			return true
 		}
@@ -114,7 +118,8 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	}
 	for _, added := range outcome.Items {
 		// Each group of ranks that turns out to depend on another asks for the evaluation of all ranks.
-		if item.Ranks == nil || !slices.ContainsFunc(p.Queue, func(queued Item) bool { return reflect.DeepEqual(queued, added) }) {
+		if item.Ranks == nil ||
+			!slices.ContainsFunc(p.Queue, func(queued Item) bool { return reflect.DeepEqual(queued, added) }) {
 			p.Queue = append(p.Queue, added)
 		}
 	}
@@ -130,8 +135,9 @@ func listDistinct(messages []string) []string {
 
 // refillQueue leaves the empty queue empty if the loop has ended.
 func (p *Progress) refillQueue(runBudget int64) {
-	// A job with a finding has its verdict without that bound.
-	hasRequiredBound := p.Search.GetBound().PreemptionCount >= 1 || len(p.Knowledge.Causes) > 0
+	// A job that cannot pass has its verdict without that bound.
+	hasRequiredBound := p.Search.GetBound().PreemptionCount >= 1 ||
+		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0
 	if hasRequiredBound && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.IsSampling = true
 		p.Search.BeginSampling()
@@ -139,7 +145,7 @@ func (p *Progress) refillQueue(runBudget int64) {
 	if p.Work/requiredWorkPerRun > runBudget {
 		return
 	}
-	if !hasRequiredBound || p.Work/searchWorkPerRun <= runBudget {
+	if !p.IsSearchAborted && (!hasRequiredBound || p.Work/searchWorkPerRun <= runBudget) {
 		for _, task := range p.Search.TakeTasks() {
 			p.Queue = append(p.Queue, Item{Task: task})
 		}
@@ -170,7 +176,9 @@ func (p *Progress) listErrors() []string {
 
 // describeCoverage returns what the loop has covered, once it has ended.
 func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
-	entries := []trace.ScheduleCoverage{{Kind: trace.ScheduleClasses, Text: "classes of schedules that were evaluated", Count: p.ClassCount}}
+	entries := []trace.ScheduleCoverage{
+		{Kind: trace.ScheduleClasses, Text: "classes of schedules that were evaluated", Count: p.ClassCount},
+	}
 	if p.RefutationCount > 0 {
 		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
 		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})
@@ -186,7 +194,10 @@ func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
 		entries = append(entries, trace.ScheduleCoverage{Kind: trace.ScheduleBound, Text: text})
 	}
 	if !bound.IsComplete || len(p.listErrors()) > 0 {
-		entries = append(entries, trace.ScheduleCoverage{Kind: trace.SelectionLimit, Text: "a higher --run-budget searches more schedules"})
+		entries = append(
+			entries,
+			trace.ScheduleCoverage{Kind: trace.SelectionLimit, Text: "a higher --run-budget searches more schedules"},
+		)
 	}
 	return entries
 }

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -37,19 +38,27 @@ func (e *evaluation) ListCauses() []confirm.Cause { return e.getKnowledge().Caus
 
 // ReproduceFailure implements confirm.Servers.
 func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err error) {
+	if t := e.class.Trace; len(t.Processes) == len(t.Servers)+1 && !plan.MovesDirectories && !plan.MovesFiles {
+		return false, nil // It is the first execution.
+	}
 	recorded, err := confirm.RecordPlan(e.ctx, e.selector.recorder, e.class, plan)
-	if err != nil {
+	if errors.Is(err, record.ErrNondeterminism) { // The requests of another placement may decide a race differently.
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	e.selector.declareExecution(recorded)
 	e.EvaluationWork += MeasureRecording(recorded)
 	known := e.getKnowledge()
 	causeCount := len(known.Causes)
-	if err := e.addCauses(recorded); err != nil || len(known.Causes) == causeCount {
-		return false, err
+	isExplored, err := e.addCauses(recorded)
+	if hasNewCause = len(known.Causes) > causeCount; hasNewCause {
+		e.retainExecution(plan)
+	} else if !isExplored && !known.HasUndecidedExecution {
+		e.retainExecution(plan)
+		known.HasUndecidedExecution = true
 	}
-	e.retainExecution(plan)
-	return true, nil
+	return hasNewCause, err
 }
 
 // exploreFirstExecution adds the causes of the execution that every job retains, unless they are known.
@@ -59,44 +68,59 @@ func (e *evaluation) exploreFirstExecution() error {
 		return nil
 	}
 	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
-	return e.addCauses(e.selector.first)
+	_, err := e.addCauses(e.selector.first)
+	return err
 }
 
 // addCauses explores the first or the second crashes of recorded, above the file system's layer.
-func (e *evaluation) addCauses(recorded *trace.Trace) error {
+func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err error) {
 	g, program, err := e.selector.oracle.openExecution(recorded)
 	if err != nil {
-		return err
+		return false, err
 	}
 	known := e.getKnowledge()
 	if e.item.IsSecondCrash {
 		findings, err := e.selector.oracle.SearchSecondCrashes(g, program)
 		for _, found := range findings {
-			assertion := confirm.GetAssertion(task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message})
-			if assertion.IsSecondCrash = true; !slices.Contains(known.Causes, confirm.Cause{Assertion: assertion}) {
-				known.Causes = append(known.Causes, confirm.Cause{Assertion: assertion})
+			assertion := confirm.GetAssertion(
+				task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message},
+			)
+			assertion.IsSecondCrash = true
+			// Only the first excludes crashes. The second retains an execution for each finding of the assertion.
+			for _, name := range []string{"", found.CauseID} {
+				if cause := (confirm.Cause{Assertion: assertion, Pending: confirm.CallSite{Name: name}}); !slices.Contains(
+					known.Causes,
+					cause,
+				) {
+					known.Causes = append(known.Causes, cause)
+				}
 			}
 		}
 		e.EvaluationWork += secondCrashFactor * MeasureRecording(recorded)
-		return err
+		return true, err
 	}
 	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
 		isReadByClients := phase.AllowsWrites && phase.IsPrerequisite
 		return !isClientLayer(phase.Layer) && !isReadByClients && !e.hasStrongerContract()
 	})
 	table := guard.NewTable(g)
-	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: executionRunBudget, WorkLimit: executionWorkLimit})
+	result, err := explore.FindClasses(
+		table,
+		program,
+		explore.Options{RunBudget: executionRunBudget, WorkLimit: executionWorkLimit},
+	)
 	if err != nil && !errors.Is(err, explore.ErrWorkLimit) {
 		e.addLimit(task.LimitError{Reason: err.Error()})
 	}
 	exploredStepCount := table.GetSolverStepCount()
-	suspects, _ := confirm.GroupLeaves(table, result.Leaves)
+	suspects, limits := confirm.GroupLeaves(table, result.Leaves)
 	known.Causes = append(known.Causes, confirm.FindCauses(table, suspects, known.Causes)...)
 	e.EvaluationWork += result.Work + solverStepWork*(table.GetSolverStepCount()-exploredStepCount)
-	return nil
+	return err == nil && len(limits) == 0, nil
 }
 
-// findErrorCause returns the cause of the first error of a rank in recorded: the failed call, and the one that races with it.
+// findErrorCause returns the cause of the first error of a rank in recorded: the failed call, and the one that races
+// with it.
 func findErrorCause(recorded *trace.Trace) (cause confirm.Cause, isFound bool) {
 	index := slices.IndexFunc(recorded.Events, func(event trace.Event) bool { return event.IsRankError() })
 	if index < 0 {

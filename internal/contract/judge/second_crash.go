@@ -1,6 +1,9 @@
 package judge
 
 import (
+	"slices"
+	"sync"
+
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
@@ -41,5 +44,23 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	for index := range suspects {
 		suspects[index].IsSecondCrash, suspects[index].ListRestartChanges = true, pairs.ListRestartChanges
 	}
+	e.addSamples(pairs, suspects)
 	return e.resolveSuspects(pairs.Graph, suspects)
+}
+
+// addSamples gives each suspect whose assertion is not yet known to fail one pair per cause.
+func (e *evaluation) addSamples(pairs *secondcrash.Evaluation, suspects []confirm.Suspect) {
+	listCandidates := sync.OnceValues(pairs.ListCandidates)
+	for index, suspect := range suspects {
+		if slices.Contains(e.ListCauses(), confirm.Cause{Assertion: suspect.Assertion}) {
+			continue
+		}
+		candidates, _ := listCandidates()
+		for _, candidate := range candidates {
+			if pairs.Table.Evaluate(pairs.Table.Or(suspect.Guards...), candidate.Pair) {
+				sample := guard.Cube{In: slices.Collect(candidate.Pair.GetNodes())}
+				suspects[index].Samples = append(suspects[index].Samples, sample)
+			}
+		}
+	}
 }

@@ -14,6 +14,8 @@ import (
 // Candidate is a failing pair of crashes.
 type Candidate struct {
 	Failure task.Failure
+	// Pair has the nodes of Evaluation.Table.
+	Pair persistence.Set
 	// FirstCrash has the nodes of the graph without variables. FirstCrashes has one root over them: all first crashes
 	// that fail with the same second crash.
 	FirstCrash   persistence.Set
@@ -168,7 +170,7 @@ func (e *Evaluation) getFirstCrash(pair persistence.Set) persistence.Set {
 }
 
 func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate {
-	candidate := Candidate{FirstCrash: e.getFirstCrash(pair)}
+	candidate := Candidate{Pair: pair, FirstCrash: e.getFirstCrash(pair)}
 	for _, leaf := range e.Leaves {
 		if leaf.Failure != nil && GetSource(leaf.Failure) == source && e.Table.Evaluate(leaf.Guard, pair) {
 			candidate.Failure, candidate.FirstCrashes = *leaf.Failure, e.Table.Export([]guard.Guard{e.fixSecondCrash(pair)(leaf.Guard)})
