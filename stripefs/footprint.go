@@ -117,9 +117,9 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		b.addAccess(record.WriteAccess, existence)
 	case opInvalidateInode:
 		b.addAccess(record.WriteAccess, existence)
-	case opGetSize: // Its result does not depend on extensions to a smaller size.
+	case opGetSize: // The client sees no extension to a smaller size, and ignores those up to in.Offset.
 		b.addAccess(record.ReadAccess, existence)
-		b.addRange(record.ReadAccess, size, out.Size, math.MaxInt64)
+		b.addRange(record.ReadAccess, size, max(out.Size, in.Offset), math.MaxInt64)
 	case opExtendSize:
 		b.addAccess(record.ReadAccess, existence)
 		mode := record.UpdateAccess

@@ -135,17 +135,19 @@ func listDistinct(messages []string) []string {
 
 // refillQueue leaves the empty queue empty if the loop has ended.
 func (p *Progress) refillQueue(runBudget int64) {
-	// A job that cannot pass has its verdict without that bound.
-	hasRequiredBound := p.Search.GetBound().PreemptionCount >= 1 ||
-		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0
-	if hasRequiredBound && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
+	// A job that cannot pass has its verdict without one preemption. So has one whose schedules without any exceed twice
+	// the budget, since those with one are far more.
+	bound := p.Search.GetBound()
+	hasVerdict := bound.PreemptionCount >= 1 || len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
+		bound.HasRoundRobin && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
+	if hasVerdict && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.IsSampling = true
 		p.Search.BeginSampling()
 	}
 	if p.Work/requiredWorkPerRun > runBudget {
 		return
 	}
-	if !p.IsSearchAborted && (!hasRequiredBound || p.Work/searchWorkPerRun <= runBudget) {
+	if !p.IsSearchAborted && (!hasVerdict || p.Work/searchWorkPerRun <= runBudget) {
 		for _, task := range p.Search.TakeTasks() {
 			p.Queue = append(p.Queue, Item{Task: task})
 		}
