@@ -27,6 +27,8 @@ would end those holds at once.
   tested nothing. Syncs now have their own plans.
 - Executing syncs one at a time with the changes: a program that asserts an overlap of its write and its sync failed. Syncs now overlap.
 - One overlay on `/tmp`: a user namespace cannot copy up a directory of another group.
+- Timing a hold by only the next call of each other task: a launcher's next call forwarded the held rank's own line, so the hold ended
+  before another rank woke. It now spans all calls up to the held task's next change.
 - Counting all holds of a run that has diverged. Only the first counts, and the rest are bisected.
 
 ## The private copy

@@ -3,6 +3,7 @@ package programs
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -64,7 +65,8 @@ func TestCheckerProgramAndScriptAgree(t *testing.T) {
 func TestMissingWaitIsFoundAlthoughTheRunWasLucky(t *testing.T) {
 	t.Parallel()
 	const script = "write 0 ,fsync; (write 1 ,fsync &); sleep 2; mv temporary data"
-	runCommand(t, 1, "crashcut", "check", traceScript(t, "--stripefs", "check.star", scriptChecker, script))
+	checker := strings.Replace(scriptChecker, `io.reached("saved") or `, "", 1)
+	runCommand(t, 1, "crashcut", "check", traceScript(t, "--stripefs", "check.star", checker, script))
 }
 
 func TestScriptPathWithoutDirectoryNameIsAnError(t *testing.T) {

@@ -264,7 +264,7 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 	// After the deadline nothing is held, so the program should soon end.
 	const gracePeriod = 30 * time.Second
 	steps := t.baseline.Steps
-	endTime := t.deadline.Add(gracePeriod + 2*steps[len(steps)-1].Time)
+	endTime := t.deadline.Add(gracePeriod + 2*steps[len(steps)-1].EndTime)
 	ctx, cancel := context.WithDeadlineCause(ctx, endTime, errors.New("it did not end after --rerun-timeout"))
 	defer cancel()
 	rerun := capture.Rerun{Plan: plan, Baseline: steps, Journal: t.baseline.Journal}

@@ -181,3 +181,17 @@ func TestCandidatesAgreeWithAnEnumerationOfAllPairs(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeOnOneServerIsOvertakenWithoutAWait(t *testing.T) {
+	t.Parallel()
+	for script, expected := range map[string]string{
+		"(printf a >a/f &); until sleep 0.5; [ -e a/f ]; do :; done; mkdir a/done": "create /f; mkdir /done; write /f 0 a",
+
+		"(mkdir a/x &); sleep 0.5; mkdir a/y; sync a": "mkdir /y; fsync /; mkdir /x",
+	} {
+		executions := recordExecutions(t, prepareOptions(t, "", "sh", "-c", script))
+		if !slices.ContainsFunc(executions, func(e *trace.Trace) bool { return describeEvents(e) == expected }) {
+			t.Errorf("none of the %d executions of %q has the events %q", len(executions), script, expected)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,7 @@ type call struct {
 	callType
 	task      *task
 	registers unix.PtraceRegs
+	entryTime time.Duration
 	// entryRecordCount is the length of the log when the task entered the call.
 	entryRecordCount int
 	// startRecordCount is that length when its hold or its execution began, or 0. It includes the step that was active

@@ -67,9 +67,9 @@ type Step struct {
 	Op   trace.Op
 	// Path is the absolute path of the operand.
 	Path string
-	// Time is that of the return, since the program's start.
-	Time         time.Duration
-	HasSucceeded bool
+	// StartTime and EndTime are those of the entry and the return, since the program's start.
+	StartTime, EndTime time.Duration
+	HasSucceeded       bool
 	// OutputLength is the number of bytes that a mark has printed.
 	OutputLength int64
 	// HasPeers is whether a task other than the caller's ancestor processes existed. IsAwaited is whether none did, and

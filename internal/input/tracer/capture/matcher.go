@@ -82,8 +82,8 @@ func (m *matcher) matchOutput(task string, outputLength int64) int {
 	return trace.None
 }
 
-// measureGaps describes the next step of each other task after baseline[heldIndex]. longestGap is the longest time
-// until one of them, and adjacentGap that until one which precedes the next change of the held task.
+// measureGaps describes the unmatched steps of other tasks after baseline[heldIndex]. adjacentGap is the longest time
+// until one that precedes the next change of the held task. longestGap is that until the next step of a task.
 // hasRemainingSteps is false if the other tasks have made all their steps.
 func (m *matcher) measureGaps(heldIndex int) (longestGap, adjacentGap time.Duration, hasRemainingSteps bool) {
 	held, ownNextIndex := m.baseline[heldIndex], len(m.baseline)
@@ -98,15 +98,19 @@ func (m *matcher) measureGaps(heldIndex int) (longestGap, adjacentGap time.Durat
 		if task == held.Task {
 			continue
 		}
+		isNext := true
 		for _, index := range m.taskQueues[task] {
 			if hasRemainingSteps = true; m.isMatched[index] || index < heldIndex {
 				continue
 			}
-			gap := m.baseline[index].Time - held.Time
-			if longestGap = max(longestGap, gap); index < ownNextIndex {
-				adjacentGap = max(adjacentGap, gap)
+			gap := m.baseline[index].EndTime - held.StartTime
+			if isNext {
+				longestGap, isNext = max(longestGap, gap), false
 			}
-			break
+			if index > ownNextIndex {
+				break
+			}
+			adjacentGap = max(adjacentGap, gap)
 		}
 	}
 	return longestGap, adjacentGap, hasRemainingSteps

@@ -259,7 +259,7 @@ func (t *tracer) discardCalls(ended *task) {
 
 // beginCall handles the stop of current at the entry of a system call.
 func (t *tracer) beginCall(current *task) {
-	c := &call{tracer: t, task: current, entryRecordCount: t.recordCount}
+	c := &call{tracer: t, task: current, entryRecordCount: t.recordCount, entryTime: time.Since(t.startTime)}
 	message, err := unix.PtraceGetEventMsg(current.id)
 	if errors.Join(err, unix.PtraceGetRegs(current.id, &c.registers)) != nil {
 		return
@@ -309,7 +309,7 @@ func (t *tracer) finishCall(current *task) {
 		t.activeCall = nil
 	}
 	if c.step.Op != 0 {
-		c.step.Time, c.step.HasSucceeded = time.Since(t.startTime), result >= 0
+		c.step.StartTime, c.step.EndTime, c.step.HasSucceeded = c.entryTime, time.Since(t.startTime), result >= 0
 		if c.step.Op == trace.Mark {
 			c.step.OutputLength = max(result, 0)
 			if current.outputLength += c.step.OutputLength; t.Rerun != nil {
