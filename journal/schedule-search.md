@@ -62,3 +62,7 @@ Symmetry also does not hold in the ascending order of the ranks (seed 302).
 - Merging at a barrier needs equal effects, and one order of those after an unsynced change. A leader that writes its
   number multiplies the classes in each step, and so do elections without barriers.
 - Ranks are interchangeable only until their first step in a phase.
+- A race for a `mkdir` in each step without a barrier has ranks^steps classes, although every winner leaves the same
+  files. One graph for all would need an edge from any one of several calls.
+- Eight ranks that retry a lock for three cache entries cover one preemption: every order of the ranks that take the lock
+  after the entry exists is a class.

@@ -135,14 +135,44 @@ func generateScript(random *rand.Rand) string {
 	return fmt.Sprintf(randomScriptFormat, lists...)
 }
 
-func TestClassesHaveTheResultsOfAllOrdersOfRequests(t *testing.T) {
+const randomLoopFormat = `ranks = 2
+def run(io, rank):
+    if rank == 1:
+        return [io.create("/a"), io.rename("/a", "/b"), io.unlink("/b")]
+    count, value, seen = 0, None, {}
+    %s:
+        %s
+    io.mark(str(%s))
+`
+
+// generateLoop returns a script with a loop of at most 4 iterations.
+func generateLoop(random *rand.Rand) string {
+	selectText := func(texts ...string) string { return texts[random.IntN(len(texts))] }
+	header := selectText("for _ in range(4)", "for count in range(4)",
+		"while count < 4", "while 4 > count and not value")
+	var body []string
+	if strings.HasPrefix(header, "while") {
+		body = []string{"count += 1"}
+	}
+	for range 2 {
+		condition := selectText(`io.exists("/a")`, `io.exists("/b")`, `not io.exists("/a")`, "count == 2", "value")
+		action := selectText("break", "break", "continue", "value = True", "value = count", "seen[1] = value",
+			`value = io.exists("/b")`, `seen[2] = io.exists("/b"); break`)
+		body = append(body, selectText("if "+condition+": "+action, "if "+condition+": "+action, "value = "+condition))
+	}
+	result := selectText("[value, seen]", "[value, seen]", "[value, count]", `[seen, io.exists("/a")]`)
+	return fmt.Sprintf(randomLoopFormat, header, strings.Join(body, "\n        "), result)
+}
+
+// compareWithAllOrders uses as its reference a search in which all requests conflict, and no iteration is idle.
+func compareWithAllOrders(t *testing.T, generate func(*rand.Rand) string) {
 	describeConflict := func(request wire.Request, response []byte) record.Footprint {
 		footprint := stripefs.DescribeRequest(request, response)
 		footprint.Accesses = append(footprint.Accesses, record.Access{Mode: record.WriteAccess, End: 1})
 		return footprint
 	}
 	for seed := *firstSeed; seed < *firstSeed+*scriptCount; seed++ {
-		source := generateScript(rand.New(rand.NewPCG(seed, 0)))
+		source := generate(rand.New(rand.NewPCG(seed, 0)))
 		actual := searchScript(t, source, 20_000, stripefs.DescribeRequest)
 		expected := searchScript(t, source, 20_000, describeConflict)
 		if !actual.IsComplete || !expected.IsComplete || !slices.Equal(actual.outcomes, expected.outcomes) {
@@ -150,3 +180,9 @@ func TestClassesHaveTheResultsOfAllOrdersOfRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestClassesOfCallsHaveTheResultsOfAllOrders(t *testing.T) {
+	compareWithAllOrders(t, generateScript)
+}
+
+func TestClassesOfLoopsHaveTheResultsOfAllOrders(t *testing.T) { compareWithAllOrders(t, generateLoop) }
