@@ -9,6 +9,7 @@ directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 cd "$directory"
 run_on_cluster disks "$workload" 'prepare(io)'
+stripefs recover disks
 
 # A checker is one file, so this one includes the shell function and the workload.
 cat "$cluster" - >checker.sh <<END
