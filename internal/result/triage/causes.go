@@ -68,19 +68,34 @@ func GroupCauses(reports []report.Report) []Cause {
 	return sortCauses(collectCauses(reports, func(report.Report, report.Finding) (Change, string) { return "", "" }))
 }
 
-// explainUnfinishedBaseline returns why baseline may lack a finding that existed already, or "". predecessors are its
+// explainUnfinishedBaseline returns why baseline may lack finding although it existed already, or "". predecessors are its
 // jobs with the name of the finding's job.
-func explainUnfinishedBaseline(baseline, predecessors []report.Report) string {
+func explainUnfinishedBaseline(finding report.Finding, baseline, predecessors []report.Report) string {
 	if len(predecessors) > 0 {
 		baseline = predecessors
 	}
 	for _, jobReport := range baseline {
+		if finding.Crash != nil && finding.Crash.Restart == nil {
+			jobReport = omitScenarioLimits(jobReport)
+		}
 		isUnfinished := jobReport.Status != report.Complete && jobReport.Status != report.Error
 		if isUnfinished || len(predecessors) > 0 && !HasAllFindings(jobReport) {
 			return "the earlier job " + jobReport.Name + " was not fully judged"
 		}
 	}
 	return ""
+}
+
+// omitScenarioLimits returns jobReport without the limits of restart scenarios, which hide no failure of a first crash.
+func omitScenarioLimits(jobReport report.Report) report.Report {
+	scenarios := jobReport.Coverage.ListItems(report.SkippedScenarios)
+	if len(jobReport.Unexplorable) > 0 {
+		jobReport.States.Unexplorable = report.Count{}
+		jobReport.Unexplorable = slices.DeleteFunc(slices.Clone(jobReport.Unexplorable), func(limit report.Unexplorable) bool {
+			return slices.Contains(scenarios, limit.Source)
+		})
+	}
+	return jobReport
 }
 
 func groupByName(reports []report.Report) map[string][]report.Report {

@@ -57,7 +57,7 @@ func classifyFinding(
 		len(predecessors) == 0 && slices.ContainsFunc(baseline, hasSite) {
 		return Known, ""
 	}
-	if reason := explainUnfinishedBaseline(baseline, predecessors); reason != "" {
+	if reason := explainUnfinishedBaseline(finding, baseline, predecessors); reason != "" {
 		return Undetermined, reason
 	}
 	for _, predecessor := range predecessors {

@@ -33,3 +33,14 @@ func TestFindingThatTheBaselineDidNotSearchForIsUndetermined(t *testing.T) {
 		t.Error(violation)
 	}
 }
+
+func TestSkippedScenarioHidesNoFindingOfAFirstCrash(t *testing.T) {
+	for expected, restart := range map[Change]*report.Restart{New: nil, Undetermined: {Scenario: "save-again"}} {
+		earlier, current := addUnexplorable(newReport("a", report.Complete), "a restart fails"), newReport("a", report.Complete, "found")
+		earlier.Unexplorable[0].Source, current.Findings[0].Crash = "save-again", &report.Crash{Restart: restart}
+		earlier.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios, Items: []string{"save-again"}})
+		if actual := CompareBatches([]report.Report{earlier}, []report.Report{current})[0].Change; actual != expected {
+			t.Errorf("the change is %s, expected %s", actual, expected)
+		}
+	}
+}
