@@ -31,22 +31,8 @@ type Restart struct {
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
 	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
-	// ChangePhase, unless empty, is the argument of task.Scenario.BuildClassifier.
-	ChangePhase string
-	// ListsArguments also tells the writes of one call stack apart by their offset and data.
-	ListsArguments bool
 	// Group, unless nil, confines the restart and the check. ArgumentLists then has one element per rank.
 	Group *RankGroup
-	// interruptedStack is lazy.RestartOptions.InterruptedStack.
-	interruptedStack string
-}
-
-func (c *Check) listInterruptions(restart Restart, changeKeys []string) (interruptions []task.Interruption) {
-	for _, stack := range lazy.ListChangeStacks(changeKeys) {
-		restart.ChangePhase, restart.interruptedStack = "", stack
-		interruptions = append(interruptions, task.Interruption{Name: lazy.FormatStackKey(stack), Oracle: c.GetPhasesWithRestart(restart)})
-	}
-	return interruptions
 }
 
 // restartOutcome is the result of the lazy evaluator for restart, in one exploration.
@@ -102,7 +88,6 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
 		Validate: c.usage.validateUsage, HashFiles: c.hashFiles,
-		ListInterruptions: func(changeKeys []string) []task.Interruption { return c.listInterruptions(restart, changeKeys) },
 	}}, phases...)
 }
 
@@ -118,19 +103,13 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 			restart.Group.isDependent = restart.Group.owners == nil
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
-		options := lazy.RestartOptions{
-			AcceptsCreate: restart.AcceptsCreate, ListsChanges: restart.ChangePhase != "", ListsArguments: restart.ListsArguments,
-			InterruptedStack: restart.interruptedStack, SaveCheckpoint: restart.SaveCheckpoint,
-		}
+		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, SaveCheckpoint: restart.SaveCheckpoint}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
-		if restart.Group != nil && restart.interruptedStack == "" && len(result.Failures)+len(result.Abandoned) > 0 {
+		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
 			restart.Group.isDependent = true
 			return
 		}
 		hasFailed := c.reportRestartFailures(context, symbolic, result)
-		for _, change := range result.Spawns {
-			symbolic.Spawn(change.Path, restart.ChangePhase, change.Key)
-		}
 		for _, path := range result.Abandoned {
 			symbolic.Spawn(path, restartPhaseName, interpretedPrefix)
 		}

@@ -31,8 +31,8 @@ type Definition struct {
 	BuildProgram func(t trace.Indexed, contract string) (task.Program, error)
 	// BuildClientPhases, if not nil, lets a file system whose calls are those of scripts select executions. It returns the oracle
 	// phases above task.Filesystem, reading files instead of the servers' disks. The handle of a node there is its trace.Call.FileID
-	// in hexadecimal. They spawn into changePhase as those of task.Scenario.BuildClassifier do. isComplete is false if one is omitted.
-	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool)
+	// in hexadecimal. isComplete is false if one is omitted.
+	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem) (phases []task.Phase, isComplete bool)
 	// GetGuarantees, if not nil, declares what the file system does beyond its contract on servers.
 	GetGuarantees func(servers []trace.Server) trace.Guarantees
 	// RecordWorkload, if not nil, returns the executions of a script on servers in this process. Workers need it

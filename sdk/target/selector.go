@@ -12,7 +12,6 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -49,10 +48,8 @@ func (d Definition) getOracle() judge.Oracle {
 			}
 			return d.BuildProgram(t, contract)
 		},
-		BuildClientPhases: func(t trace.Indexed, files fsview.FileSystem) ([]task.Phase, bool) {
-			return d.BuildClientPhases(t, files, "")
-		},
-		VerifyGuarantees: d.VerifyGuarantees,
+		BuildClientPhases: d.BuildClientPhases,
+		VerifyGuarantees:  d.VerifyGuarantees,
 		SearchScenarios: func(g *persistence.Graph, program task.Program) ([]report.Finding, []task.LimitError, error) {
 			d.declareSystem(g.Trace)
 			request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}

@@ -185,9 +185,9 @@ func (s *service) ListRestartCalls(request protocol.ReplayRequest) (protocol.Res
 
 func (s *service) SearchLifecycle(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
 	result, err := s.getRunner().Search(request, lifecycle.Features{})
-	hasClassifier := func(scenario task.Scenario) bool { return scenario.BuildClassifier != nil }
+	isScriptRestart := func(scenario task.Scenario) bool { return scenario.IsScriptRestart }
 	// A second crash can reach other lines of the check.
-	if err == nil && !request.IsOracleValid && slices.ContainsFunc(s.program.Scenarios, hasClassifier) {
+	if err == nil && !request.IsOracleValid && slices.ContainsFunc(s.program.Scenarios, isScriptRestart) {
 		err = s.validateOracle(exploration{})
 	}
 	return result, err

@@ -5,7 +5,7 @@ package task
 type RankGroup struct {
 	// Oracle holds the application's phases and those that they need. It runs only on lazy disks.
 	Oracle []Phase
-	// Scenario is the one with a classifier. It restarts only the ranks of the group.
+	// Scenario is the one with IsScriptRestart. It restarts only the ranks of the group.
 	Scenario Scenario
 	// IsIndependent reports whether the latest exploration of these phases is valid. If not, one of the whole Program must replace it.
 	IsIndependent func() bool

@@ -74,8 +74,6 @@ type Phase struct {
 	Validate func() error
 	// HashFiles, if set in an oracle phase with AllowsWrites, returns a digest of each file of the application by its path.
 	HashFiles func(context Context) (map[string]string, error)
-	// ListInterruptions, if not nil in a phase of Scenario.BuildClassifier, takes keys that the phase has spawned.
-	ListInterruptions func(changeKeys []string) []Interruption
 }
 
 // Program is what runs on a crashed image. The first recovery task that does not return nil ends

@@ -18,7 +18,7 @@ import (
 
 // BuildClientPhases is the argument of target.Definition.NewSelector. It omits the data of checkpoints
 // that are not stored verbatim.
-func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem, changePhase string) (phases []task.Phase, isComplete bool) {
+func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem) (phases []task.Phase, isComplete bool) {
 	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, replacement: replacement}
 	directories := h.indexCheckpoints()
 	phases = h.buildCheckpointPhases(directories)
@@ -37,7 +37,7 @@ func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem, changePha
 	}
 	application := check.New(loaded, t, replacement)
 	if loaded.GetFunction(workload.RestartName) != nil {
-		restart := h.describeRestart(&workload.Script{Script: loaded}, changePhase)
+		restart := h.describeRestart(&workload.Script{Script: loaded})
 		restart.Interpret = newReadOnlyInterpreter(loaded, restart)
 		return append(phases, application.GetPhasesWithRestart(restart)...), isComplete
 	}

@@ -2,10 +2,7 @@ package oracle
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
-	"unicode"
 
 	"go.starlark.net/starlark"
 
@@ -20,20 +17,16 @@ import (
 	"lakemoor.example/crashcut/stripefs/workload"
 )
 
-// describeRestart returns the script's restart function. See check.Restart for changePhase.
-func (h *history) describeRestart(loaded *workload.Script, changePhase string) check.Restart {
+// describeRestart returns the script's restart function.
+func (h *history) describeRestart(loaded *workload.Script) check.Restart {
 	function, argumentLists := loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments()
 	interpret := func(view fsview.View) error {
-		var rank record.Rank = h.newLocalRank(view.Context)
-		if changePhase != "" {
-			rank = &classifyingRank{Rank: rank, spawnChange: func(key string) { view.Context.Spawn(changePhase, key) }}
-		}
+		rank := h.newLocalRank(view.Context)
 		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil))
 	}
 	return check.Restart{
 		Function: function, ArgumentLists: argumentLists,
-		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, SaveCheckpoint: saveSimulatedCheckpoint, ChangePhase: changePhase,
-		ListsArguments: h.replacement == nil, // On a relaxed graph, each key would get its own schedules.
+		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, SaveCheckpoint: saveSimulatedCheckpoint,
 	}
 }
 
@@ -51,28 +44,6 @@ func saveSimulatedCheckpoint(simulate fsview.Simulator, positional starlark.Tupl
 	return err
 }
 
-// classifyingRank reports each change or sync by its call site and path, together with those of the one before it.
-// It omits a sync that is the first of these calls.
-type classifyingRank struct {
-	record.Rank
-	spawnChange  func(key string)
-	site         record.Site
-	previousCall string
-}
-
-func (r *classifyingRank) BeginCall(_ string, site record.Site) { r.site = site }
-
-func (r *classifyingRank) EndCall(call record.Call, isSuccessful bool) {
-	if !isSuccessful || call.Name == "open" || call.Name == "close" || call.Name == "read" {
-		return
-	}
-	current := fmt.Sprint(r.site, call.Name, strings.FieldsFunc(call.Path, unicode.IsDigit))
-	if call.Name != "fsync" && call.Name != "fsync_dir" || r.previousCall != "" {
-		r.spawnChange(r.previousCall + "\x00" + current)
-	}
-	r.previousCall = current
-}
-
 func describeRestartError(err error) error {
 	_, isLimit := errors.AsType[*task.LimitError](err)
 	if _, isFailure := errors.AsType[*task.Failure](err); err == nil || isLimit || isFailure {
@@ -88,17 +59,11 @@ func describeRestartError(err error) error {
 func (h *history) buildScriptScenario(
 	loaded *workload.Script, application *check.Check, group *check.RankGroup, ranks []int,
 ) ([]task.Phase, task.Scenario) {
-	describeGroup := func(changePhase string) check.Restart {
-		restart := h.describeRestart(loaded, changePhase)
-		if restart.Group = group; group != nil {
-			return application.DivideRestart(restart)
-		}
-		return restart
+	restart := h.describeRestart(loaded)
+	if restart.Group = group; group != nil {
+		restart = application.DivideRestart(restart)
 	}
-	buildPhases := func(changePhase string) []task.Phase {
-		return append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(describeGroup(changePhase))...)
-	}
-	restart := describeGroup("")
+	oracle := append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(restart)...)
 	if all := restart.ArgumentLists; group != nil {
 		restart.ArgumentLists = nil
 		for rank, arguments := range all {
@@ -107,7 +72,6 @@ func (h *history) buildScriptScenario(
 			}
 		}
 	}
-	oracle := buildPhases("")
 	buildRun := func(placement record.RestartPlacement) func(task.Restart) (*trace.Trace, error) {
 		return func(recovered task.Restart) (*trace.Trace, error) {
 			var checksums []trace.Checksum
@@ -129,7 +93,7 @@ func (h *history) buildScriptScenario(
 			}
 			return runs
 		},
-		BuildClassifier: func(changePhase string) []task.Phase { return buildPhases(changePhase)[:2] },
+		IsScriptRestart: true,
 		BuildOracle: func(second *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 			// A first trace of an earlier version lacks the checksums of setup and run.
 			if !h.trace.IsVersion1 && !h.trace.IsVersion2 {

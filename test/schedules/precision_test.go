@@ -19,7 +19,7 @@ func hasContractFailure(t *testing.T, first *trace.Trace, guarantees trace.Guara
 	for _, class := range listClasses(t, first) {
 		class.Trace.System.Guarantees = guarantees
 		g := testutil.RequireValue(graph.Build(class.Trace, class.Edges))(t)
-		phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem(), "")
+		phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem())
 		hasFailure = hasFailure || len(listFailures(t, g.Table, task.Program{Oracle: phases})) > 0
 	}
 	return hasFailure

@@ -50,7 +50,7 @@ func (u *classUnit) listRankGroups() [][]int {
 	return nil
 }
 
-// A restart and a check that parse an image of costlyRestartSize take about half a second with the classifier.
+// A restart and a check that parse an image of costlyRestartSize take about half a second.
 const costlyRestartSize = 10_000
 
 func isRestartCostly(graph *persistence.Graph) bool {

@@ -93,7 +93,7 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 	// A lower layer has one finding, whose ID may change with the first crash.
 	isSame := func(other explain.Category) bool {
 		return other.Finding != nil && other.Finding.Layer == found.Layer &&
-			(second.scenario.BuildClassifier == nil || other.Finding.ID == found.ID)
+			(!second.scenario.IsScriptRestart || other.Finding.ID == found.ID)
 	}
 	// Each attempt explores a second trace, so the first tries all servers at once.
 	costLimit := s.explorationCost + shrinkingCost
@@ -151,7 +151,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if !s.admitFailure(second.firstCrash, second.scenario, found) {
 		return
 	}
-	if second.scenario.BuildClassifier != nil {
+	if second.scenario.IsScriptRestart {
 		damage := report.Summary{Findings: s.result.Damage}
 		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files}}})
 		s.result.Damage = damage.Findings
@@ -159,7 +159,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	if s.hasFinding(found.ID) {
 		return
 	}
-	if second.scenario.BuildClassifier == nil || second.explorationCost <= shrinkingCost/2 {
+	if !second.scenario.IsScriptRestart || second.explorationCost <= shrinkingCost/2 {
 		second, found = s.shrinkFirstCrash(second, found)
 	}
 	s.attributeToRecovery(second, &found)

@@ -35,7 +35,7 @@ func (r *Runner) findScriptRestart() *task.Scenario {
 	return nil
 }
 
-func isScriptRestart(scenario task.Scenario) bool { return scenario.BuildClassifier != nil }
+func isScriptRestart(scenario task.Scenario) bool { return scenario.IsScriptRestart }
 
 // SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass.
 func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) {
@@ -118,7 +118,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 }
 
 // confirmCandidates reproduces candidates on real servers. An assertion that none of them breaks there may need
-// another execution. The selection of executions decides that, so it leaves a limit only if the job has had none.
+// another execution. It leaves a limit unless the job decides that on the contract graph.
 func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcrash.Candidate) {
 	isConfirmed, hasFailure := map[string]bool{}, map[string]bool{}
 	for _, candidate := range candidates {
@@ -130,7 +130,7 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 			isConfirmed[secondcrash.GetSource(&candidate.Failure)] = true
 		}
 	}
-	if s.graph.Trace.Workload.ExecutionLimit != 1 {
+	if s.graph.Trace.Execution.HasContractVerdict() {
 		return
 	}
 	for _, candidate := range candidates {

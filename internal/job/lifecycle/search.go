@@ -217,7 +217,7 @@ func (s *search) addLimit(limit task.LimitError, class guard.Guard) {
 
 // followsFinding reports whether scenario is built in, and its layer or a lower one has a finding.
 func (s *search) followsFinding(scenario task.Scenario) bool {
-	return scenario.Layer.GetIndex() >= s.layerLimit && scenario.BuildClassifier == nil
+	return scenario.Layer.GetIndex() >= s.layerLimit && !scenario.IsScriptRestart
 }
 
 func (s *search) setFailedLayer(layer task.Layer) { s.layerLimit = min(s.layerLimit, layer.GetIndex()) }
@@ -239,7 +239,7 @@ func (s *search) evaluateCandidate(crash persistence.Set, size int64) {
 	for index := range s.program.Scenarios {
 		scenario := &s.program.Scenarios[index]
 		hasFailed := !isPassing && s.followsFinding(*scenario) && !scenario.HasWeakerContract
-		if scenario.BuildClassifier != nil || hasFailed || s.isFurtherExecution() && !scenario.KeepsFirstCut {
+		if scenario.IsScriptRestart || hasFailed || s.isFurtherExecution() && !scenario.KeepsFirstCut {
 			continue
 		}
 		features := []string{""}

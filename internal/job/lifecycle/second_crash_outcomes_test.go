@@ -139,7 +139,7 @@ func TestSecondCrashesIncludeEveryRealOutcome(t *testing.T) {
 		g, program := testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
 		expected := listRealOutcomes(t, random, g, program)
 		buildPhases := func(contract *graph.Graph) []task.Phase {
-			phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem(), "")
+			phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem())
 			return phases
 		}
 		newGraph := func() (*graph.Graph, error) { return graph.Build(recorded, nil) }

@@ -155,7 +155,7 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 // A torn file can hold the checksum of data that only the first trace has. A script's oracle learns those preimages
 // from the first crashes.
 func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
-	if r := s.runner; isScriptRestart(*s.scenario.Scenario) && !r.knowsPreimages {
+	if r := s.runner; s.scenario.IsScriptRestart && !r.knowsPreimages {
 		program, options := task.Program{Recovery: r.program.Recovery, Oracle: s.scenario.oracle}, explore.Options{RunBudget: runBudget, SkipsLossSearch: true}
 		if _, err := explore.FindClasses(guard.NewTable(r.graph), program, options); err != nil {
 			return nil, 0, err
@@ -175,7 +175,7 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 		start = s.graph.GetEventNode(s.startedEvent)
 	}
 	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
-	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.BuildClassifier != nil}
+	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.IsScriptRestart}
 	classes, err := explore.FindClassesWithin(table, s.program, options, domain)
 	s.solverStepCount = table.GetSolverStepCount()
 	defer func() {

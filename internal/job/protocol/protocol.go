@@ -100,7 +100,7 @@ type LifecycleRequest struct {
 	// Findings are those of the first crashes, and the roots of Rejected are the pairs that do not pass.
 	Findings []report.Finding
 	Rejected guard.Exported
-	// RunBudget is explore.Options.RunBudget. It also scales the budget of a scenario with a classifier.
+	// RunBudget is explore.Options.RunBudget. It also scales the budget of a script's restart.
 	RunBudget int64
 	// IsOracleValid is explore.Options.IsOracleValid.
 	IsOracleValid bool
@@ -108,7 +108,7 @@ type LifecycleRequest struct {
 	MaySplit bool
 	// Progress is what the search need not repeat.
 	Progress LifecycleProgress
-	// DefersClassSearch leaves the scenario with a classifier to a later request.
+	// DefersClassSearch leaves a script's restart to a later request.
 	DefersClassSearch bool
 	// Part, if not nil, is the only work of the request.
 	Part *LifecyclePart
@@ -116,7 +116,7 @@ type LifecycleRequest struct {
 
 // LifecycleProgress holds the results of a search that do not depend on which first crashes fail in the application.
 type LifecycleProgress struct {
-	// HasPassedScenarios means that the scenarios without a classifier have passed, with Coverage and RunCount.
+	// HasPassedScenarios means that the built-in scenarios have passed, with Coverage and RunCount.
 	HasPassedScenarios bool
 	Coverage           []report.CoverageEntry
 	RunCount           int64
@@ -137,7 +137,7 @@ type LifecyclePart struct {
 
 // LifecycleResult holds findings whose only known state is that of their witness.
 type LifecycleResult struct {
-	// OmitsUnexploredCrashes means that a scenario with a classifier has not run after some unexplorable first crashes.
+	// OmitsUnexploredCrashes means that a script's restart has not run after some unexplorable first crashes.
 	OmitsUnexploredCrashes bool
 	Findings               []report.Finding
 	// Damage has only the ID and the Files of each finding of a second crash, united over all first crashes, also for known findings.

@@ -1,5 +1,7 @@
 package lazy
 
+import "go.starlark.net/starlark"
+
 // Filter confines a call to some paths and marks. A flow that it does not admit ends without a result.
 type Filter interface {
 	// BeginRestart reports whether to call restart with the index-th list of arguments.
@@ -12,6 +14,12 @@ type Filter interface {
 // admitPath ends the flow unless the filter of the call, if it has one, admits path.
 func (e *evaluator) admitPath(path string, isExclusive bool) {
 	e.endFlowIf(e.call.Filter != nil && !e.call.Filter.AdmitPath(path, isExclusive))
+}
+
+// finishCall follows a successful call that changes or syncs path, and returns None.
+func (e *evaluator) finishCall(path string, isChange bool) value {
+	e.admitPath(path, isChange)
+	return starlark.None
 }
 
 func (e *evaluator) admitLabel(label string) {

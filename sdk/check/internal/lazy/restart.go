@@ -23,13 +23,6 @@ type RestartOptions struct {
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
 	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
-	// ListsChanges makes Result.Spawns hold a key for each kind of change or sync: its call site and path without digits,
-	// together with those of the change or sync before it. A sync that follows neither has no key.
-	ListsChanges bool
-	// ListsArguments adds a key for each distinct offset and data of the writes of one call site; see recordArguments.
-	ListsArguments bool
-	// InterruptedStack, unless empty, ends restart after its first change with this call stack, and runs it again.
-	InterruptedStack string
 	// Crash, unless nil, interrupts restart, which then runs again.
 	Crash changelog.Crash
 }
@@ -39,12 +32,6 @@ type restartState struct {
 	RestartOptions
 	// isRemoved holds, by the handle of a file, the condition that it has lost its name.
 	isRemoved map[string]condition
-	// calls holds the changes and syncs in order, without those that a later one is known to follow in all their states.
-	calls []recordedCall
-	// precedingCall is the latest call before the running method, whose flows are disjoint and record at most one call each.
-	precedingCall recordedCall
-	// argumentHashes holds the arguments that have a key, by call stack.
-	argumentHashes map[string][]uint64
 	// log is nil unless Crash is still to come.
 	log        *changeLog
 	hasCrashed bool
@@ -52,8 +39,6 @@ type restartState struct {
 	errnos map[starlark.String]error
 	// attemptFrame is that of the innermost running io.attempt, or nil.
 	attemptFrame *frame
-	// interruptionTarget follows the running restart if InterruptedStack ends it, and is otherwise nil.
-	interruptionTarget *junction
 }
 
 // restartModule is the argument io of restart. It shares the methods that read with ioModule.
@@ -107,35 +92,27 @@ func (p *Program) EvaluateRestart(
 			IsBypassed: never, entries: map[string]map[string]value{}, versions: map[string][]fileVersion{},
 			contents: map[string]*text{}, isNewDirectory: map[string]bool{}, sourceFiles: e.files, increments: e.increments,
 		}
-		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, argumentHashes: map[string][]uint64{}}
-		e.restart.errnos = map[starlark.String]error{}
+		e.restart = &restartState{RestartOptions: options, isRemoved: map[string]condition{}, errnos: map[starlark.String]error{}}
 		indexes := make(starlark.Tuple, len(argumentLists))
 		for index := range indexes {
 			indexes[index] = starlark.MakeInt(index)
 		}
 		restartRank := func(item value, _ *junction) value {
 			index, _ := asInteger(item)
-			callRestart := func() value {
-				return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
-			}
 			if call.Filter != nil {
 				if !call.Filter.BeginRestart(int(index)) {
 					return starlark.None
 				}
 				// The call does not depend on the others, and may take an equal share of their steps.
-				e.restart.calls, e.stepCount = nil, stepLimit-stepLimit/len(argumentLists)
-				e.runUntilInterruption(callRestart)
+				e.stepCount = stepLimit - stepLimit/len(argumentLists)
 			}
-			return callRestart()
+			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
 		}
 		if options.Crash != nil {
 			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}}
 			requireFlow(e.iterateValue(indexes, restartRank))
 			e.crashRestart()
 			e.stepCount = 0
-		}
-		if call.Filter == nil {
-			e.runUntilInterruption(func() value { return e.iterateValue(indexes, restartRank) })
 		}
 		return e.iterateValue(indexes, restartRank)
 	})
@@ -184,7 +161,6 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 		return e.forkOnArgument(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
 	}
 	e.callIndex++
-	e.restart.precedingCall = e.restart.getLatestCall()
 	if name == "write" {
 		arguments[1] = e.mergeEqualOffsets(arguments[1])
 		if result := e.callAppend(arguments); result != nil {

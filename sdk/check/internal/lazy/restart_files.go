@@ -50,7 +50,7 @@ func (e *evaluator) requireOffset(argument value) number {
 func (e *evaluator) callFsync(arguments []value) value {
 	handle := e.requireHandle(arguments[0], true)
 	e.logChange(changelog.Change{Kind: changelog.Sync, Object: handle.file})
-	return e.recordCall("fsync", handle.path, false)
+	return e.finishCall(handle.path, false)
 }
 
 func (e *evaluator) callClose(arguments []value) value {
@@ -66,11 +66,10 @@ func (e *evaluator) callRead(arguments []value) value {
 	})
 }
 
-// callWrite records one call for all offsets, so that its class is not a union over them.
 func (e *evaluator) callWrite(arguments []value) value {
 	handle := e.requireHandle(arguments[0], true)
 	e.writeAtEachOffset(handle, arguments[1], arguments[2])
-	return e.recordCall("write", handle.path, true)
+	return e.finishCall(handle.path, true)
 }
 
 func (e *evaluator) writeAtEachOffset(handle *fileHandle, offsets, written value) value {
@@ -84,7 +83,6 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 		if !isText {
 			return e.abandonFlow()
 		}
-		e.recordArguments(offset, argument)
 		return e.forkOnCondition(data.length.testAtLeast(1), func() value {
 			narrowed := e.narrowText(data)
 			encoded, _ := narrowed.findEncodedRange()
@@ -109,7 +107,7 @@ func (e *evaluator) callTruncate(arguments []value) value {
 	e.changeContent(handle.file, versions, changed, func(content *text, isTruncated condition) *text {
 		return e.truncateText(content, isTruncated, size)
 	})
-	return e.recordCall("truncate", handle.path, true)
+	return e.finishCall(handle.path, true)
 }
 
 // mergeOffsets is requireOffset for a choice, such as that of the positions at which a scan can stop.

@@ -84,7 +84,7 @@ func (e *evaluator) changeLink(operation string, argument value, change func(las
 			return e.raiseError(disk.WrapError(operation, name, err))
 		}
 		if operation != "open" {
-			e.recordCall(operation, name, true)
+			e.finishCall(name, true)
 		}
 		return result
 	})
@@ -178,7 +178,7 @@ func (e *evaluator) callFsyncDirectory(arguments []value) value {
 		e.logChange(changelog.Change{Kind: changelog.Sync, Object: last.node})
 		return starlark.None
 	})
-	return e.recordCall("fsync_dir", name, false)
+	return e.finishCall(name, false)
 }
 
 func (e *evaluator) callRename(arguments []value) value {
@@ -209,5 +209,5 @@ func (e *evaluator) callRename(arguments []value) value {
 		})
 	})
 	e.admitPath(newPath, true)
-	return e.recordCall("rename", oldPath, true)
+	return e.finishCall(oldPath, true)
 }

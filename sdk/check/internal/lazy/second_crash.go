@@ -42,6 +42,15 @@ type loggedSize struct {
 	length number
 }
 
+// describeCallStack returns the positions of the calls in progress, innermost first.
+func (e *evaluator) describeCallStack() string {
+	description := e.position.String()
+	for current := e.frame; current.caller != nil; current = current.caller {
+		description += " " + current.callPosition.String()
+	}
+	return description
+}
+
 // logChange adds a change in the flow, if a second crash will follow.
 func (e *evaluator) logChange(change changelog.Change) *changelog.Change {
 	if log := e.restart.log; log != nil {

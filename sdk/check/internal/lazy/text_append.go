@@ -21,7 +21,7 @@ func (e *evaluator) callAppend(arguments []value) value {
 		}
 		return e.writeAtEachOffset(handle, offset, arguments[2])
 	})
-	return e.recordCall("write", handle.path, true)
+	return e.finishCall(handle.path, true)
 }
 
 // appendData is writeFile for stock data, and an offset that is the size of the file, whatever that is. A fork on the offset would
