@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -48,4 +51,54 @@ def check(io):
 
 func TestSkippedSyncBeforeAnotherSyncIsFound(t *testing.T) {
 	requireFinding(t, fmt.Sprintf(redoSource, 1, 30, `step == "14"`))
+}
+
+// scannedLogSource takes the rank and the position for which restart commits its truncate without a sync.
+const scannedLogSource = `ranks = 2
+def setup(io):
+    for rank in range(ranks):
+        io.mkdir("/state.%%d" %% rank)
+        io.write(io.create("/log.%%d" %% rank), 0, "-" * (9 * 4096))
+def run(io, rank):
+    for index in range(8):
+        io.write(io.open("/log.%%d" %% rank), index * 4096, "x" * 4096)
+def restart(io, rank):
+    if io.exists("/state.%%d/clean" %% rank):
+        return
+    path, end = "/log.%%d" %% rank, 0
+    while io.holds(path, end, "x"):
+        end += 4096
+    file = io.open(path)
+    io.truncate(file, end)
+    io.write(file, end, "end")
+    if (rank, end // 4096) != (%d, %d):
+        io.fsync(file)
+    io.create("/state.%%d/clean" %% rank)
+def check_log(io, rank):
+    if not str(io.read_file("/log.%%d" %% rank)).endswith("end"):
+        fail("the log has no end")
+def check(io):
+    io.for_each(range(ranks), check_log)
+`
+
+func TestMissingSyncIsFoundAtEachPositionOfAScan(t *testing.T) {
+	t.Parallel()
+	for position := range 10 {
+		if hasFinding := searchAndReplay(t, fmt.Sprintf(scannedLogSource, position%2, position), true); hasFinding != (position <= 8) {
+			t.Errorf("position %d of 8: hasFinding = %t", position, hasFinding)
+		}
+	}
+}
+
+func TestGroupWithSeveralScansIsEvaluatedRankByRank(t *testing.T) {
+	t.Parallel()
+	for faultyRank := range 3 {
+		graph, program := recordScript(t, fmt.Sprintf(scannedLogSource, faultyRank, 5))
+		options := explore.Options{Ranks: []int{0, 1}}
+		evaluation := testutil.RequireValue(secondcrash.EvaluateExecution(graph, program, guard.Exported{}, options))(t)
+		if candidates, limits := evaluation.ListCandidates(); evaluation.HasDependentRanks || len(limits) > 0 ||
+			(len(candidates) > 0) != (faultyRank < 2) {
+			t.Errorf("faultyRank %d of 2: got %d candidates and the limits %v", faultyRank, len(candidates), limits)
+		}
+	}
 }

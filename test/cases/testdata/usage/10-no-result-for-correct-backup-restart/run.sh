@@ -1,4 +1,3 @@
 #!/bin/bash
-# The second crashes of a restart are repeated in each placement of its new directories, for each placement of the old ones.
-# known-bug
-exec "$(dirname "$0")/../../require_verdict.sh" "$(dirname "$0")/workload.star"
+# A correct restart that makes several directories, beside many old ones, passes without a recording per placement.
+timeout 300 crashcut check --quiet "$(dirname "$0")/workload.star"
