@@ -34,8 +34,8 @@ type crash struct {
 	scope
 
 	// cases, unless nil, partition the first crashes for the explorations that replace this one. With needsSingleRanks, one per rank does.
-	cases []task.Condition
-	needsSingleRanks bool
+	cases             []task.Condition
+	needsSingleRanks  bool
 	hasDependentRanks bool
 	changes           []*changelog.Change
 	losses            []loss
@@ -72,8 +72,8 @@ func (c *crash) TestLoss(lost *changelog.Change, part int64) task.Condition {
 	if c.isExhausted() {
 		return task.Never
 	}
-	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses+index)})
-	return task.Condition(c.table.NewLiteral(c.getLossNode(c.reserved.losses+index)))
+	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses + index)})
+	return task.Condition(c.table.NewLiteral(c.getLossNode(c.reserved.losses + index)))
 }
 
 // testExecution returns the condition that the call with callIndex has been executed.
@@ -81,7 +81,7 @@ func (c *crash) testExecution(callIndex int) task.Condition {
 	if c.stepCount = max(c.stepCount, callIndex+1); c.isExhausted() {
 		return task.Never
 	}
-	return task.Condition(c.table.NewLiteral(c.getStepNode(c.reserved.steps+callIndex)))
+	return task.Condition(c.table.NewLiteral(c.getStepNode(c.reserved.steps + callIndex)))
 }
 
 // countUsedVariables includes the reserved ones.

@@ -35,9 +35,9 @@ type Evaluation struct {
 	HasDependentRanks bool
 
 	// crash has the changes and the losses of all explorations.
-	crash *crash
-	program task.Program
-	runBudget int64
+	crash        *crash
+	program      task.Program
+	runBudget    int64
 	solverBudget int
 	// passing is the first crashes that are not known to fail alone.
 	passing guard.Guard
