@@ -27,6 +27,11 @@ Subtrees with their own known causes would retain executions that depend on the 
 each confirmation up to 64 times. Instead, the result is that of one sequential loop. Children evaluate its next items in advance, and the join repeats
 an item only if it has a failure and the known causes have changed since. A test compares the trace files of three divisions byte by byte.
 
+## Results
+
+Single runs on a loaded machine. Of 140 random workloads on all six models, 33 needed a derived execution and 4 a refutation, and none had an unresolved
+failure (`go test ./test/schedules -run EachContract -cases 70`). No refuted failure occurred in 16 further executions each.
+
 ## What failed
 
 - Locating a write's sectors with the trace's slice finder missed short payloads. The lost data then seemed to be written by the request for
@@ -36,10 +41,11 @@ an item only if it has a failure and the known causes have changed since. A test
   `fsync`, which has disk calls there but no change in the graph.
 - Keeping only failing executions left the calls of other branches untested in the file system's layer. A class with a new call site is retained.
 - The rules for conflicts also raced a move in each placement, which the mutant `move-unlocks-early` needs. That is now a plan of the file system's layer.
+- An empty write read the file's size, and so raced with every extension: one checkpoint of 40 ranks had 163 classes and no end. It now reads only the existence.
 - Under another contract, the program's calls decide the file system's verdict, so one execution of each class is judged.
 
 ## Limits
 
 - A second crash must be confirmed only once per assertion. Its other causes get one derivation each, in the first class that fails.
-- The syncs that surviving data needs are chosen greedily. Several ranks that extend one sector can leave a failure unresolved on the two models above.
+- The syncs that surviving data needs are chosen greedily. A wrong choice leaves the failure unresolved, and never refutes it.
 - `continue` repeats the search from its start.

@@ -113,8 +113,8 @@ func (x *classIndex) addCall(p *problem, callIndex int, view crashView) {
 			c.outcome = lost
 		}
 		if !c.isGuaranteed && (view.model == guaranteedServers || c.isData && view.model < dataJournals) {
-			if c.locations = nil; len(c.syncTargets) > 1 {
-				c.syncTargets = nil // The contract needs all these syncs.
+			if c.locations = nil; c.syncTargets[0].id != c.syncTargets[len(c.syncTargets)-1].id {
+				c.syncTargets = nil // The contract needs the syncs of both directories.
 			}
 		}
 		changes := &p.steps[view.positions[c.stepIndex]].changes
