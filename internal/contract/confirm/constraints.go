@@ -63,7 +63,8 @@ type step struct {
 	// predecessors are lower indexes in problem.steps.
 	predecessors []int
 	// changes take effect in their order.
-	changes     []change
+	changes []change
+	// hasReturned is whether its call has returned, or a later step has seen its changes and so counts as after that.
 	hasReturned bool
 	// isRestart means that the step runs between two crashes. It forces only other such steps.
 	isRestart bool

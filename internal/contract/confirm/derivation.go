@@ -62,6 +62,7 @@ func (x *classIndex) buildProblem(
 			var added step
 			for _, earlier := range x.predecessors[index] {
 				added.predecessors = append(added.predecessors, positions[earlier])
+				p.steps[positions[earlier]].hasReturned = x.Trace.System.Guarantees.SyncsVisibleCalls
 			}
 			positions[index], p.steps, stepIndexes = len(p.steps), append(p.steps, added), append(stepIndexes, index)
 		}
@@ -97,9 +98,10 @@ func (x *classIndex) addCall(p *problem, callIndex int, view crashView) {
 			break
 		}
 		current := &p.steps[view.positions[stepIndex]]
-		current.hasReturned = view.model > guaranteedServers || view.included.Contains(x.graph.GetEventNode(call.End))
+		hasReturned := view.model > guaranteedServers || view.included.Contains(x.graph.GetEventNode(call.End))
+		current.hasReturned = current.hasReturned || hasReturned
 		isSync := call.Name == "fsync" || call.Name == "fsync_dir"
-		if isSync && current.hasReturned && (view.model > guaranteedServers || requestIndex == 0) {
+		if isSync && hasReturned && (view.model > guaranteedServers || requestIndex == 0) {
 			current.synced = []syncTarget{{call.FileID, wholeObject}}
 		}
 	}
