@@ -83,7 +83,10 @@ func (c *connection) restoreInputs(files map[string][]byte, hasProgram bool) err
 	}
 	c.hasTrace, c.arguments, c.environment = true, arguments, environment
 	if len(arguments)+len(environment) == 0 && hasProgram || c.isResumed {
-		return invocation.VerifyLocalFiles(files[invocation.LocalFilesFile])
+		if err := invocation.VerifyLocalFiles(files[invocation.LocalFilesFile]); err != nil {
+			return protocol.MarkTransient(err) // Another worker may have the files.
+		}
+		return nil
 	}
 	if len(environment) > 0 && hasProgram { // Variables such as LD_PRELOAD must not reach a trusted target.
 		return errors.New("the trace has environment variables, which only the program that has recorded it takes")
