@@ -162,7 +162,7 @@ func (r *Recorder) readJobs(
 	for index := range list.Jobs {
 		state := &list.Jobs[index]
 		state.Report.Verdict = state.Report.GetVerdict() // A coordinator of an earlier release sends none.
-		encoded, _ := codec.Marshal(state) // It has just been decoded.
+		encoded, _ := codec.Marshal(state)               // It has just been decoded.
 		hashes[index] = digest.HashBytes(encoded)
 	}
 
