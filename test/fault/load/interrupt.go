@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +45,10 @@ func (l *Load) controlJob(ctx context.Context, d *developer, jobID string, isRes
 	appendRecord := func(h *history.History) { h.Interruptions = append(h.Interruptions, record) }
 	l.Append(appendRecord)
 	output := l.runClusterCommand(ctx, d, arguments...)
+	// A command that spans an upgrade is refused. The developer follows its remedy, once.
+	if output.exitStatus != 0 && strings.Contains(output.String(), "install the later release") && Sleep(ctx, retryDelay) {
+		output = l.runClusterCommand(ctx, d, arguments...)
+	}
 	for isResume && output.exitStatus == exitRefused && Sleep(ctx, retryDelay) {
 		output = l.runClusterCommand(ctx, d, arguments...)
 	}
