@@ -21,10 +21,12 @@ func TestInterpreterErrorsExcludeFailAndFileSystemErrors(t *testing.T) {
 	io := NewCheckModule(func(*starlark.Thread) Checker { return emptyChecker{} })
 	for expected, statements := range map[bool][]string{
 		true: {
-			`entry = ["a", 1]; "step" + entry[1]`, `{}["a"]`, `int("")`, `json.decode("{")`, `io.size()`, `io.size(3)`,
-			`io.write(1, 2, 3)`, `fail("step " + 1)`,
+			`entry = ["a", 1]; "step" + entry[1]`, `{}["a"]`, `int("")`, `io.size()`, `io.size(3)`,
+			`io.write(1, 2, 3)`, `json.decode(b"1")`, `fail("step " + 1)`,
 		},
-		false: {`fail()`, `fail("unknown binary op: string + int")`, `io.size("/missing")`, `sorted([1], key = fail)`},
+		false: {
+			`json.decode("{")`, `fail()`, `fail("unknown binary op: string + int")`, `io.size("/missing")`, `sorted([1], key = fail)`,
+		},
 	} {
 		for _, statement := range statements {
 			files := map[string][]byte{"a.star": []byte("def check(io): " + statement)}

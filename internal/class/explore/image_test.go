@@ -47,8 +47,8 @@ func TestEqualRecoveredImagesShareAnOracleRunOnlyIfRecoveryLeftNothingElse(t *te
 				t.Errorf("%s: image %d has the outcome %v and the error %v", name, index, outcome, err)
 			}
 		}
-		if name == "nothing" && runCount != 2 { // The first image is judged twice.
-			t.Errorf("the oracle ran %d times, expected 2", runCount)
+		if name == "nothing" && runCount != 3 { // Two further runs test the first image for determinism.
+			t.Errorf("the oracle ran %d times, expected 3", runCount)
 		}
 	}
 }

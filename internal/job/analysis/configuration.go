@@ -114,14 +114,20 @@ func ListMarkedLabels(recorded *trace.Trace) (labels []string) {
 	return labels
 }
 
-// formatCalls returns the program's own calls, process by process, so that their interleaving does not change it.
+// formatCalls returns the program's own calls and waits, process by process, so that their interleaving does not change it.
 func formatCalls(recorded *trace.Trace) []byte {
-	byProcess := make([][]byte, len(recorded.Processes))
+	byProcess, senders, hasCalls := make([][]byte, len(recorded.Processes)), map[int32]int32{}, len(recorded.Calls) > 0
 	for _, event := range recorded.Events {
-		text := &byProcess[event.Process]
-		if len(recorded.Calls) == 0 && (event.Op.IsDiskCall() || event.Op == trace.Mark) {
+		switch text := &byProcess[event.Process]; {
+		case event.Op == trace.Send && (!hasCalls || int(event.Process) >= len(recorded.Servers)):
+			senders[event.Message] = event.Process
+		case event.Op == trace.Receive:
+			if sender, isOfProgram := senders[event.Message]; isOfProgram {
+				*text = fmt.Appendln(*text, event.Op, sender)
+			}
+		case !hasCalls && (event.Op.IsDiskCall() || event.Op == trace.Mark):
 			*text = fmt.Appendln(*text, event.Op, event.Path, event.NewPath, event.Name, event.Offset, len(event.Data))
-		} else if event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None {
+		case event.Op == trace.CallBegin && recorded.Calls[event.Call].Parent == trace.None:
 			call := &recorded.Calls[event.Call]
 			*text = fmt.Appendln(*text, call.Name, call.Path, call.NewPath, call.Offset, len(call.Data))
 		}

@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
@@ -54,37 +53,7 @@ func TestWorkloadHashCoversWhichFileIsSynced(t *testing.T) {
 	if formatProgram("/so2", "/so2") == formatProgram("/so2", "/so4") {
 		t.Error("the sync of another file gives the same calls")
 	}
-	if formatProgram("/tmp1", "/tmp1") != formatProgram("/tmp2", "/tmp2") {
-		t.Error("the name of a temporary file changes the calls")
-	}
-}
-
-func TestWorkloadHashCoversTheOrderOfNumberedFiles(t *testing.T) {
-	// formatProgram writes each of paths, and syncs only the last.
-	formatProgram := func(paths ...string) string {
-		var events []trace.Event
-		for _, entry := range paths {
-			written, renamed, isRenamed := strings.Cut(entry, ">")
-			if events = append(events, trace.Event{Op: trace.Write, Path: written}); isRenamed {
-				events = append(events, trace.Event{Op: trace.Rename, Path: written, NewPath: renamed})
-			}
-		}
-		events = append(events, trace.Event{Op: trace.Fsync, Path: events[len(events)-1].Path})
-		return string(formatCalls(&trace.Trace{Processes: []string{"disk"}, Events: events}))
-	}
-	for _, test := range []struct {
-		first, second string
-		isEqual       bool
-	}{
-		{"/so2 /so4", "/so4 /so2", false},
-		{"/2/so /4/so", "/4/so /2/so", false},
-		{"/tmp>/so2 /tmp>/so4", "/tmp>/so4 /tmp>/so2", false},
-		{"/step1 /step2", "/step9 /step10", true},
-		{"/tmp1>/so2 /tmp2>/so4", "/tmp4>/so2 /tmp3>/so4", true},
-		{"/a1 /b2", "/d3 /c4", true},
-	} {
-		if actual := formatProgram(strings.Fields(test.first)...) == formatProgram(strings.Fields(test.second)...); actual != test.isEqual {
-			t.Errorf("%q and %q give equal calls: %v, expected %v", test.first, test.second, actual, test.isEqual)
-		}
+	if formatProgram("/tmp1", "/tmp1") == formatProgram("/tmp2", "/tmp2") {
+		t.Error("another file name gives the same calls")
 	}
 }
