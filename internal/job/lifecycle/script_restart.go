@@ -38,10 +38,32 @@ func (r *Runner) findScriptRestart() *task.Scenario {
 func isScriptRestart(scenario task.Scenario) bool { return scenario.IsScriptRestart }
 
 // SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass.
+// One finding can break several assertions. So an element with only the layer, damage and message follows for each.
 func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) {
 	s := r.newSearch(runBudget)
 	s.searchScriptRestart(guard.Exported{})
-	return s.result.Findings, s.err
+	findings := s.result.Findings
+	for _, failure := range s.secondFailures {
+		if len(s.result.Findings) > 0 {
+			findings = append(findings, report.Finding{Layer: string(failure.Layer), Damage: failure.Damage, Message: failure.Message})
+		}
+	}
+	return findings, s.err
+}
+
+// listBrokenAssertions returns a failure for each line of the script at which some crash fails in leaves.
+func listBrokenAssertions(table *guard.Table, leaves []explore.Leaf) (failures []task.Failure) {
+	isListed := map[string]bool{}
+	for _, leaf := range leaves {
+		if leaf.Failure == nil || leaf.Failure.Layer != task.Application {
+			continue
+		}
+		source := secondcrash.GetSource(leaf.Failure)
+		if !isListed[source] && table.NewSolver().Solve(leaf.Guard, classSolverBudget, nil) == guard.Satisfiable {
+			isListed[source], failures = true, append(failures, *leaf.Failure)
+		}
+	}
+	return failures
 }
 
 // searchScriptRestart judges each group of ranks, or leaves that to parts. rejected is protocol.LifecycleRequest.Rejected.

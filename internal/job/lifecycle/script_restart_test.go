@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -100,5 +101,26 @@ func TestGroupWithSeveralScansIsEvaluatedRankByRank(t *testing.T) {
 			(len(candidates) > 0) != (faultyRank < 2) {
 			t.Errorf("faultyRank %d of 2: got %d candidates and the limits %v", faultyRank, len(candidates), limits)
 		}
+	}
+}
+
+func TestSecondCrashesListEachAssertionOfOneFinding(t *testing.T) {
+	t.Parallel()
+	graph, program := recordScript(t, `def run(io, rank):
+    io.create("/unused")
+def restart(io):
+    if not io.exists("/data"):
+        io.write(io.create("/temporary"), 0, "x" * 8192)
+        io.rename("/temporary", "/data")
+def check(io):
+    io.holds("/data", 0, "x") or fail("no header")
+    io.holds("/data", 4096, "x") or fail("no body")
+`)
+	isBroken := map[string]bool{}
+	for _, found := range testutil.RequireValue(NewRunner(graph, program).SearchSecondCrashes(0))(t) {
+		isBroken[secondcrash.GetSource(&task.Failure{Message: found.Message})] = true
+	}
+	if !isBroken["test.star:8"] || !isBroken["test.star:9"] {
+		t.Errorf("the broken assertions are %v, expected the lines 8 and 9", isBroken)
 	}
 }

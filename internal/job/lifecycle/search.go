@@ -44,6 +44,8 @@ type search struct {
 	firstFindings []report.Finding
 	runBudget     int64
 	table         *guard.Table
+	// secondFailures holds the secondTrace.failures of all restarts.
+	secondFailures []task.Failure
 	// maySplit is that of the request.
 	maySplit bool
 	// isSpeculative means that the first crashes have not been judged yet.
@@ -317,7 +319,7 @@ func (s *search) restartAfter(crash persistence.Set, scenario *scenarioView) (se
 			s.addLimit(limit, s.table.NewSingleton(crash))
 		}
 	}
-	if len(categories) == 0 {
+	if s.secondFailures = append(s.secondFailures, second.failures...); len(categories) == 0 {
 		s.addCoverage("restarts from representative states, with second crashes", 1, scenario.Name)
 	}
 	return second, hasFailure

@@ -43,6 +43,8 @@ type secondTrace struct {
 	beginEvent, startedEvent int32
 	// solverStepCount and explorationCost are those of the latest exploration.
 	solverStepCount, explorationCost int64
+	// failures has one element per assertion of the script that a second crash breaks, in the latest exploration.
+	failures []task.Failure
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }
@@ -187,6 +189,9 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	}
 	if err != nil || len(classes.Leaves) == 0 {
 		return categories, classes.RunCount, err
+	}
+	if s.scenario.IsScriptRestart {
+		s.failures = listBrokenAssertions(table, classes.Leaves)
 	}
 	categories = explain.Explain(table, classes).Categories
 	slices.SortStableFunc(categories, func(a, b explain.Category) int {
