@@ -46,6 +46,6 @@ The differential test in `test/schedules` found each of these.
 - The order within a sector looked like part of the contract, but the contract permits any order. The design with a storage log
   even replays an older write over a part of a newer one. It became the guarantee `OrdersSector`.
 - With a client cache, a write takes effect in the call that flushes it, and not when it returns.
-
-That storage log still has outcomes outside the graph in 3 of 300 scripts, half of which it refuses for their model. In those the
-test of `OrdersSector` omits the affected bytes; docs/guarantees.md lists the limits.
+- The first test of `OrdersSector` omitted every sector with a repeated write, and all zeros behind a tail. The storage log then kept
+  the guarantee and had outcomes outside the graph in 3 scripts. It now omits only bytes whose order the trace does not give.
+- A truncate that extends a file cuts the data of an unfinished write at the old size.

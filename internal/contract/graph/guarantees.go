@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -127,71 +125,6 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 		registers = append(registers, observedRegister{&h.entries[key].register, cases})
 	}
 	return registers
-}
-
-// listDataRegisters returns a register for each range of an observed sector in which no extent starts or ends. It
-// adds the order of the extents to their successors.
-func (v *verifier) listDataRegisters(fileID uint64, h *history) (registers []observedRegister) {
-	sizeCases, contents := v.observed.registers[entryKey{fileID, ""}], v.observed.contents[fileID]
-	if len(contents) == 0 {
-		return nil
-	}
-	sizes := slices.Sorted(maps.Keys(sizeCases))
-	isAtLeast := slices.Repeat([]guard.Guard{guard.False}, len(sizes)+1)
-	for index, size := range slices.Backward(sizes) {
-		isAtLeast[index] = v.table.Or(sizeCases[size], isAtLeast[index+1])
-	}
-	for _, index := range slices.Sorted(maps.Keys(contents)) {
-		s, offset := h.files[fileID].sectors[index], index*h.sectorSize
-		for _, e := range s.extents {
-			for _, later := range e.later {
-				e.successors = append(e.successors, later.change)
-			}
-		}
-		if slices.ContainsFunc(s.extents, func(e *extent) bool { return e.isOptional }) {
-			continue // The order of its extents is not known.
-		}
-		bounds := listBounds(s.extents, offset, offset+h.sectorSize)
-		for position, start := range bounds[:len(bounds)-1] {
-			end := bounds[position+1]
-			sizeIndex, _ := slices.BinarySearch(sizes, uint64(end))
-			r, conditions := observedRegister{s.buildRegister(start, end), map[uint64]guard.Guard{}}, map[uint64][]guard.Guard{}
-			for _, observed := range contents[index] {
-				value := hashBytes(observed.data[start-offset : end-offset])
-				conditions[value] = append(conditions[value], observed.condition)
-			}
-			if slices.ContainsFunc(s.tails, func(t *tail) bool { return t.offset <= start }) {
-				delete(conditions, 0)
-			}
-			for _, value := range slices.Sorted(maps.Keys(conditions)) {
-				r.cases[value] = v.table.And(isAtLeast[sizeIndex], v.table.Or(conditions[value]...))
-			}
-			registers = append(registers, r)
-		}
-	}
-	return registers
-}
-
-// buildRegister returns the hashes of what the extents write from start to before end.
-func (s *sector) buildRegister(start, end int64) *register {
-	r := new(register)
-	for _, e := range s.extents {
-		if e.start > start || e.end < end {
-			continue
-		}
-		if r.changes, r.values = append(r.changes, e.change), append(r.values, 0); e.data != nil {
-			r.values[len(r.values)-1] = hashBytes(string(e.data[start-e.start : end-e.start]))
-		}
-	}
-	return r
-}
-
-// hashBytes returns 0 for zeros.
-func hashBytes(data string) uint64 {
-	if data == zeroPage[:len(data)] {
-		return 0
-	}
-	return xxh3.HashString(data) | 1
 }
 
 // listViolations returns, for each value of a register, the crashes that have it after a later change has persisted.

@@ -75,12 +75,14 @@ func (f *file) listAttempts() (attempts []attempt) {
 // addSectors sets f.sectors and f.pieceSize.
 func (f *file) addSectors(sectorSize int64) {
 	f.sectors = map[int64]*sector{}
+	size := int64(0)
 	for _, a := range f.listAttempts() {
 		others := a.changes
 		if a.changes = nil; a.isTruncate() {
-			f.addTruncate(a.call, sectorSize)
-		} else {
-			f.addWrite(a.call, a.isRepeated, sectorSize)
+			f.addTruncate(a.call, min(a.Offset, size), sectorSize)
+			size = a.Offset
+		} else if f.addWrite(a.call, a.isRepeated, sectorSize); !a.isRepeated {
+			size = max(size, a.getEnd())
 		}
 		a.changes = append(a.changes, others...)
 	}
@@ -101,16 +103,16 @@ func (f *file) listSectors(isSelected func(index int64, s *sector) bool) (indexe
 	return indexes
 }
 
-// addTruncate zeroes the written bytes from the new size on, unless a truncate that precedes c has.
-func (f *file) addTruncate(c *call, sectorSize int64) {
-	if c.Offset%sectorSize != 0 && c.Offset < f.peakEnd { // A hole before written bytes counts towards a sector's length.
-		f.extendSector(c.Offset+1, sectorSize)
+// addTruncate zeroes the written bytes from offset on, unless a truncate that precedes c has.
+func (f *file) addTruncate(c *call, offset, sectorSize int64) {
+	if offset%sectorSize != 0 && offset < f.peakEnd { // A hole before written bytes counts towards a sector's length.
+		f.extendSector(offset+1, sectorSize)
 	}
 	for _, index := range f.listSectors(func(index int64, s *sector) bool {
-		start := max(c.Offset, index*sectorSize)
+		start := max(offset, index*sectorSize)
 		return s.writtenEnd > start || s.peakEnd > start && !s.lastTruncate.precedesCall(c)
 	}) {
-		s, start := f.sectors[index], max(c.Offset, index*sectorSize)
+		s, start := f.sectors[index], max(offset, index*sectorSize)
 		s.appendExtents(c, start, (index+1)*sectorSize, false)
 		s.writtenEnd, s.lastTruncate = min(s.writtenEnd, start), c
 	}

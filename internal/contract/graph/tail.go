@@ -46,10 +46,10 @@ func (s *sector) addTails(sectorSize int64) {
 			owners = append(owners, e.call)
 		}
 		current := s.extents[firstAfterTruncate:]
-		for position, lower := range current {
+		for _, lower := range current {
 			covers := func(owner *call) bool { return owner.group == lower.call.group && owner.precedesCall(lower.call) }
 			if lower.data != nil && lower.start < length && !slices.ContainsFunc(owners, covers) &&
-				followsUnsyncedExtension(current[:position+1], length) {
+				followsUnsyncedExtension(current, lower.call, length) {
 				owners = append(owners, lower.call)
 			}
 		}
@@ -95,10 +95,9 @@ func (s *sector) cutsEarlierData(index int) bool {
 	})
 }
 
-// followsUnsyncedExtension reports whether the sector can still have length when the last of extents is written,
-// although that extent or one before it goes beyond length.
-func followsUnsyncedExtension(extents []*extent, length int64) (hasExtension bool) {
-	last := extents[len(extents)-1].call
+// followsUnsyncedExtension reports whether the sector can still have length after the write last, although that
+// call or a preceding one has one of extents beyond length.
+func followsUnsyncedExtension(extents []*extent, last *call, length int64) (hasExtension bool) {
 	for _, e := range extents {
 		if e.data != nil && e.end > length && e.call.precedesCall(last) {
 			if e.isForcedBefore(last) {
