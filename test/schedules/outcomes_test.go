@@ -42,7 +42,7 @@ func describeTree(description *strings.Builder, view fsview.View, directory stri
 }
 
 // newOutcomePhase returns a phase that fails with all files, and with how many calls of each rank have returned.
-// It counts only the calls that change or sync something.
+// It counts only the calls that change or sync something. A class need not have a create that finds its file.
 func newOutcomePhase(recorded *trace.Trace, fileSystem fsview.FileSystem) task.Phase {
 	return task.Phase{Name: "outcome", Keys: []string{""}, Run: func(context task.Context, _ string) error {
 		var outcome strings.Builder
@@ -50,7 +50,8 @@ func newOutcomePhase(recorded *trace.Trace, fileSystem fsview.FileSystem) task.P
 		returnCounts := make([]int, len(recorded.Processes)-len(recorded.Servers))
 		for index := range recorded.Calls {
 			call := &recorded.Calls[index]
-			isCounted := call.End != trace.None && !slices.Contains([]string{"open", "close", "read", "barrier"}, call.Name)
+			isCounted := call.End != trace.None && (call.Name != "create" || call.Created) &&
+				!slices.Contains([]string{"open", "close", "read", "barrier"}, call.Name)
 			if isCounted && context.HasExecutedAny(call.End) {
 				returnCounts[call.Rank]++
 			}

@@ -70,21 +70,38 @@ func listClasses(t *testing.T, first *trace.Trace) (classes []*record.Class) {
 
 func TestGraphsOfAllClassesHaveTheOutcomesOfEverySchedule(t *testing.T) {
 	t.Parallel()
-	runOnRandomScripts(t, func(t *testing.T, source string, options workload.Options) (outcomeCount int) {
-		executions := recordScript(t, source, options)
-		for range 3 {
-			options.Seed, options.ExecutionLimit = options.Seed+1, 1
-			executions = append(executions, recordScript(t, source, options)...)
-		}
-		expected := map[string]bool{}
-		for _, class := range listClasses(t, executions[0]) {
-			maps.Copy(expected, listDeclaredOutcomes(t, class.Trace, class.Edges))
-		}
-		for _, recorded := range executions {
-			outcomes := listRealOutcomes(t, recorded)
-			requireSubset(t, recorded, outcomes, expected)
-			outcomeCount += len(outcomes)
-		}
-		return outcomeCount
-	})
+	runOnRandomScripts(t, compareClassesWithSchedules)
+}
+
+func TestGraphsOfAllClassesHaveAWriteThatAnExtendingTruncateCuts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		compareClassesWithSchedules(t, `ranks = 2
+def setup(io):
+  io.write(io.create("/file", stripe_count=2, stripe_size=4096), 0, "o" * 100)
+def run(io, rank):
+  file = io.open("/file")
+  io.barrier()
+  if rank == 0: io.write(file, 60, "A" * 200); io.write(file, 0, "B" * 40)
+  if rank == 1: io.truncate(file, 4000); io.write(file, 150, "D" * 4096); io.truncate(file, 150)
+`, workload.Options{StorageModel: "unordered", Seed: 4 * seed, ExecutionLimit: 4})
+	}
+}
+
+func compareClassesWithSchedules(t *testing.T, source string, options workload.Options) (outcomeCount int) {
+	executions := recordScript(t, source, options)
+	for range 3 {
+		options.Seed, options.ExecutionLimit = options.Seed+1, 1
+		executions = append(executions, recordScript(t, source, options)...)
+	}
+	expected := map[string]bool{}
+	for _, class := range listClasses(t, executions[0]) {
+		maps.Copy(expected, listDeclaredOutcomes(t, class.Trace, class.Edges))
+	}
+	for _, recorded := range executions {
+		outcomes := listRealOutcomes(t, recorded)
+		requireSubset(t, recorded, outcomes, expected)
+		outcomeCount += len(outcomes)
+	}
+	return outcomeCount
 }

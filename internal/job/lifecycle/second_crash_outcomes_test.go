@@ -25,6 +25,8 @@ import (
 var (
 	outcomeScriptCount = flag.Uint64("outcome-scripts", 36, "number of random scripts whose outcomes after two crashes are compared")
 	firstOutcomeSeed   = flag.Uint64("first-outcome-seed", 0, "seed of the first of them")
+	firstCrashCount    = flag.Int("first-crashes", 3, "number of real first crashes per script")
+	secondCrashCount   = flag.Int("second-crashes", 100, "number of real second crashes per first crash")
 )
 
 // outcomeSource takes the bodies of run and restart. Only the first restart changes files, so check describes what the
@@ -77,14 +79,40 @@ func drawNameStatement(random *rand.Rand, letter byte) string {
 	}[random.IntN(10)] + ")"
 }
 
+// drawDirectoryStatement reuses three names of one directory.
+func drawDirectoryStatement(random *rand.Rand, letter byte) string {
+	drawPath := func() string { return "'/d1/" + []string{"b", "c", "c", "e"}[random.IntN(4)] + "'" }
+	create, rename := "io.create, "+drawPath(), "io.rename, "+drawPath()+", "+drawPath()
+	return "io.attempt(" + []string{
+		create, create, rename, rename, rename, "io.unlink, " + drawPath(), "lambda: io.fsync(io.open(" + drawPath() + "))",
+		fmt.Sprintf("lambda: io.write(io.open(%s), 1, '%c')", drawPath(), letter),
+	}[random.IntN(8)] + ")"
+}
+
+// drawSectorStatement changes the end of the file and the hole after it, mostly within one sector.
+func drawSectorStatement(random *rand.Rand, letter byte) string {
+	offset := []int{0, 600, 650, 700, 710, 750, 800, 1100, 1600}[random.IntN(9)]
+	write := fmt.Sprintf("io.write(file, %d, '%c' * %d)", offset, letter, []int{10, 50, 200}[random.IntN(3)])
+	truncate := fmt.Sprintf("io.truncate(file, %d)", offset)
+	return []string{write, write, write, truncate, truncate, "io.fsync(file)"}[random.IntN(6)]
+}
+
 func drawOutcomeScript(random *rand.Rand) string {
 	drawStatement, restartLength := drawDataStatement, 2+random.IntN(3)
-	if random.IntN(2) == 0 {
+	switch random.IntN(4) {
+	case 0:
 		drawStatement, restartLength = drawNameStatement, 5+random.IntN(6)
+	case 1:
+		drawStatement, restartLength = drawDirectoryStatement, 4+random.IntN(4)
+	case 2:
+		drawStatement = drawSectorStatement
 	}
 	var run, restart string
 	for index := range random.IntN(3) {
-		run += fmt.Sprintf("    if rank == %d:\n        %s\n    io.barrier()\n", random.IntN(2), drawStatement(random, 'A'+byte(index)))
+		run += fmt.Sprintf("    if rank == %d:\n        %s\n", random.IntN(2), drawStatement(random, 'A'+byte(index)))
+		if random.IntN(2) == 0 {
+			run += "    io.barrier()\n"
+		}
 	}
 	for index := range restartLength {
 		restart += "    " + drawStatement(random, 'm'+byte(index)) + "\n"
@@ -108,13 +136,13 @@ func drawCrashes(random *rand.Rand, g *persistence.Graph, count int) (crashes []
 // listRealOutcomes performs pairs of crashes on whole images, with the real servers and the stock interpreter.
 func listRealOutcomes(t *testing.T, random *rand.Rand, g *persistence.Graph, program task.Program) map[string]bool {
 	runner, outcomes := NewRunner(g, program), map[string]bool{}
-	for _, crash := range drawCrashes(random, g, 3) {
+	for _, crash := range drawCrashes(random, g, *firstCrashCount) {
 		second, result := runner.recordRestart(crash, runner.builder.Build(crash).GetDisks(), runner.selectRanks(runner.findScriptRestart(), nil))
 		if second == nil || second.buildGraph() != nil {
 			t.Fatalf("restart has the result %+v, expected a trace", result)
 		}
 		builder := image.NewBuilder(second.graph)
-		for _, secondCrash := range drawCrashes(random, second.graph, 100) {
+		for _, secondCrash := range drawCrashes(random, second.graph, *secondCrashCount) {
 			failures, _ := task.RunProgram(second.program, builder.Build(secondCrash).GetDisks(), nil)
 			for _, failure := range failures {
 				outcomes[failure.Message] = true
