@@ -32,6 +32,10 @@ an item only if it has a failure and the known causes have changed since. A test
 Single runs on a loaded machine. Of 140 random workloads on all six models, 33 needed a derived execution and 4 a refutation, and none had an unresolved
 failure (`go test ./test/schedules -run EachContract -cases 70`). No refuted failure occurred in 16 further executions each.
 
+Of 460 scripts of the independent race reference with four fresh seeds and `--executions 1`, all 344 broken ones fail and all 116 correct ones pass,
+none `BOUNDED`; 120 of the broken ones need two or more preemptions. Two broken ones also had an unresolved failure. One needed a move that another rank has seen to count as
+returned. The other remains, below.
+
 ## What failed
 
 - Locating a write's sectors with the trace's slice finder missed short payloads. The lost data then seemed to be written by the request for
@@ -40,7 +44,8 @@ failure (`go test ./test/schedules -run EachContract -cases 70`). No refuted fai
   that guarantee, 6 of the first 10 random workloads on those models had an unresolved failure. Two of those had a cause that named an
   `fsync`, which has disk calls there but no change in the graph.
 - Keeping only failing executions left the calls of other branches untested in the file system's layer. A class with a new call site is retained.
-- The rules for conflicts also raced a move in each placement, which the mutant `move-unlocks-early` needs. That is now a plan of the file system's layer.
+- The rules for conflicts also raced a move in each placement, which the mutant `move-unlocks-early` needs. They also ran a race after all other ranks, whose writes would
+  hide the damage of `write-ignores-generation`. Both are now plans of the file system's layer.
 - An empty write read the file's size, and so raced with every extension: one checkpoint of 40 ranks had 163 classes and no end. It now reads only the existence.
 - Under another contract, the program's calls decide the file system's verdict, so one execution of each class is judged.
 
@@ -48,4 +53,5 @@ failure (`go test ./test/schedules -run EachContract -cases 70`). No refuted fai
 
 - A second crash must be confirmed only once per assertion. Its other causes get one derivation each, in the first class that fails.
 - The syncs that surviving data needs are chosen greedily. A wrong choice leaves the failure unresolved, and never refutes it.
+- Extensions commute, so a class does not say which of two writes has raised a size. Only the recorded one can refute the loss of an earlier name.
 - `continue` repeats the search from its start.

@@ -59,7 +59,11 @@ func (p *profile) listPlans(assignments []assignment) (plans []plan, classCount 
 	var racePlans []plan
 	if p.hasSharedServer() {
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
-		racePlans, classCount = p.planRaces(p.listRaces(), nil)
+		classes := p.listRaces()
+		if slices.ContainsFunc(p.segments, func(s *segment) bool { return s.rank > 1 }) {
+			classes = append(classes, listLateRaces(classes)...)
+		}
+		racePlans, classCount = p.planRaces(classes, nil)
 	}
 	// A race keeps the first placement, which the number of exchanges in a call depends on.
 	var otherPlans []plan

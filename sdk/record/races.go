@@ -17,7 +17,9 @@ type race struct {
 	outer, inner  *segment
 	exchangeIndex int
 	// isSplit lets the first half of the exchange's requests precede inner too.
-	isSplit     bool
+	isSplit bool
+	// isLate starts outer only when no other rank can run, so that none overwrites the result of the race.
+	isLate      bool
 	class       raceClass
 	description string
 }
@@ -197,8 +199,28 @@ func (p *profile) listRaces() (lists [][]race) {
 	return lists
 }
 
-// interferesWith reports whether two races share a rank at overlapping times, so that each could wait for the other.
+// listLateRaces returns a late variant of each of classes in which a call interrupts one that sets the same name, size or bytes.
+func listLateRaces(classes [][]race) (late [][]race) {
+	isChange := func(name string) bool {
+		return slices.Contains([]string{"create", "write", "truncate", "mkdir", "rmdir", "rename", "unlink"}, name)
+	}
+	for _, races := range classes {
+		variant, class := races[0], races[0].class
+		commutes := class.relation > sameObject || !isChange(class.outerName) || !isChange(class.innerName) ||
+			class.relation != sameRange && class.outerName == "write" && class.innerName == "write"
+		if variant.isLate = true; !commutes && variant.exchangeIndex > 0 {
+			late = append(late, []race{variant})
+		}
+	}
+	return late
+}
+
+// interferesWith reports whether two races must both end one phase, or share a rank at overlapping times, so that each
+// could wait for the other.
 func (a race) interferesWith(b race) bool {
+	if a.isLate && b.isLate && a.outer.phase == b.outer.phase {
+		return true
+	}
 	sharesRank := a.outer.rank == b.outer.rank || a.outer.rank == b.inner.rank || a.inner.rank == b.outer.rank || a.inner.rank == b.inner.rank
 	return sharesRank && min(a.outer.sequence, a.inner.sequence) <= max(b.outer.sequence, b.inner.sequence) &&
 		min(b.outer.sequence, b.inner.sequence) <= max(a.outer.sequence, a.inner.sequence)

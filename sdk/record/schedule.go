@@ -23,7 +23,7 @@ type hold struct {
 }
 
 // The priorities of the holds of a race: the outer call has begun, and may have locks.
-const innerPriority, outerPriority = 0, 1
+const innerPriority, outerPriority, latePriority = 0, 1, 2
 
 // releaseSatisfiedHolds ends each hold whose condition is true.
 func (r *recorder) releaseSatisfiedHolds() {
@@ -109,7 +109,7 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	switch current := r.races[position]; {
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
-		priority := outerPriority + 1 + len(r.ranks) + r.plan.rankOrder*rank.index // A race may be waiting for the rank.
+		priority := latePriority + len(r.ranks) + r.plan.rankOrder*rank.index // A race may be waiting for the rank.
 		r.holds = append(r.holds, &hold{priority: priority, deliver: deliver})
 	case current != nil && position == current.inner.segmentID && exchangeIndex == 0:
 		outerRank := r.ranks[current.outer.rank]
@@ -117,6 +117,8 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
 			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
 		}})
+	case current != nil && current.isLate && position == current.outer.segmentID && exchangeIndex == 0:
+		r.holds = append(r.holds, &hold{priority: latePriority, deliver: deliver})
 	case current != nil && position == current.outer.segmentID && current.outerExchange == nil && exchangeIndex == current.exchangeIndex:
 		r.pauseOuterCall(current, e)
 	default:

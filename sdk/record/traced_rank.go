@@ -127,7 +127,7 @@ func (t *tracedRank) Sleep(duration time.Duration) {
 	if duration > 0 && t.recorder.stepper != nil {
 		t.recorder.stepper.noteRetry(t)
 	} else if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
-		if !t.recorder.canContinueRaces(t) {
+		if isInClient := len(t.openCalls) > 0 || t.read != (pathRead{}); isInClient && !t.recorder.canContinueRaces(t) {
 			t.recorder.releaseHoldAwaiting(t)
 		}
 		if t.segment != nil && t.segment.index == t.segmentIndex {

@@ -115,3 +115,45 @@ def check(io):
 		}
 	}
 }
+
+func TestSizeThatEitherOfTwoWritesRaisesRefutesALoss(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 3
+def setup(io):
+    io.mkdir("/a")
+    io.mkdir("/b")
+    io.write(io.create("/a/s"), 0, "0")
+    io.create("/b/t")
+def run(io, rank):
+    if rank == 0:
+        file_b_y = io.create("/b/y")
+        io.attempt(io.write, file_b_y, 0, "B")
+        io.attempt(io.fsync, file_b_y)
+        io.mark("mG")
+    if rank == 1:
+        io.attempt(io.rename, "/b/x", "/b/y")
+        for _ in range(3):
+            if io.exists("/b/y"):
+                break
+        io.attempt(io.unlink, "/b/y")
+        io.attempt(io.unlink, "/b/y")
+    if rank == 2:
+        file_b_x = io.create("/b/x")
+        io.attempt(io.write, file_b_x, 0, "K")
+        io.attempt(io.fsync, file_b_x)
+def check(io):
+    if io.exists("/b/x") and io.read_file("/b/x") == b"B" and io.reached("mG"):
+        fail("forbidden outcome")
+`
+	var violation error
+	executions := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
+	if messages := executions[len(executions)-1].Execution.Errors; len(messages) > 0 {
+		violation = fmt.Errorf("the selection has the errors %q", messages)
+	}
+	testutil.ExpectKnownBug(
+		t,
+		"only the write that has raised the size in the recorded execution forces earlier names",
+		violation,
+	)
+}
