@@ -18,7 +18,8 @@ fixed set of k preemption points the program consists of atomic blocks, all of w
 so unbounded DPOR on blocks is sound. Classes recur under several sets of points; that costs a recording, no evaluation.
 
 **Zero preemptions can be exponential.** A rank that lists while 63 others create sees 2^63 listings without any
-preemption. The search therefore first tries each single point in the ascending order of the ranks, which is linear.
+preemption. Such a job is `UNKNOWN`. A linear bound was built (4a8e6630): the ranks take turns in ascending order, with
+one preemption. It was removed, because `BOUNDED` promises one preemption in every order.
 
 **A task is one execution.** Depth-first order is not needed for sleep sets, only an order among siblings. A task carries
 the footprints of its earlier siblings, so the tasks of a round are independent.
@@ -52,8 +53,9 @@ Each of these passed the first thousand random programs.
 - A mark before a write made its rank look independent of a race. Races are now found between blocks.
 - An initial that symmetry replaces does not cover a race, because its subtree would have added the others.
 - A rank can wait and then time out, which gives other ranks a turn without a preemption.
-
-Symmetry also does not hold in the ascending order of the ranks (seed 302).
+- A block that ends with a wait can continue once a race is reversed, so its rank does not cover that race.
+- Source sets assume that a reversal leaves the later step's footprint as it is. A refused `mkdir` commutes with a
+  listing and a successful one does not, so a sleeping rank's own footprint is compared with the execution too.
 
 ## What still explodes
 

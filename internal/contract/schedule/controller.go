@@ -25,8 +25,6 @@ type Controller struct {
 	// isBlockOpen is whether the last node can get further steps, and mustSwitch whether its rank has waited
 	// or yielded.
 	isBlockOpen, mustSwitch bool
-	// hasPreempted is whether a point has ended or skipped a turn.
-	hasPreempted bool
 	// interruptedRanks is the stack of the ranks to continue with once a woken rank waits again.
 	interruptedRanks []int
 	// hasPolled says which ranks have begun a loop that is no Repetition.
@@ -62,10 +60,11 @@ type node struct {
 // option is the state of one rank at a node.
 type option struct {
 	// representative is the rank that runs in place of this one: the lowest that is interchangeable with it.
-	representative       int32
-	isAsleep, hasYielded bool
-	// wait is nil unless the rank is waiting.
-	wait *wait
+	representative int32
+	hasYielded     bool
+	// sleeping and wait are those of the rankState.
+	sleeping *Block
+	wait     *wait
 }
 
 // wait is an idle iteration whose reads still have the same results.
@@ -109,7 +108,7 @@ func (c *Controller) BeginPhase(states []Hash) {
 	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
-		if c.groups[rank] = rank; state != (Hash{}) && !c.task.IsRoundRobin { // That order is not symmetric.
+		if c.groups[rank] = rank; state != (Hash{}) {
 			c.groups[rank] = slices.Index(states, state)
 		}
 	}
@@ -157,7 +156,6 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 			(c.task.IsBounded || len(last.Accesses) == 0) {
 			return last.Rank, true
 		}
-		c.hasPreempted = c.hasPreempted || isPreempted && !c.mustSwitch
 		if firstRank = last.Rank; c.mustSwitch || isPreempted {
 			firstRank++
 		}
@@ -175,10 +173,6 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 	options := c.listOptions()
 	if rank = c.followBranch(); rank == none {
 		rank = c.selectDefault(isReady, options, firstRank)
-	}
-	if rank != none && c.task.IsRoundRobin && !c.hasPreempted &&
-		slices.Contains(c.task.Points, c.getPoint(rank, false)) {
-		c.hasPreempted, rank = true, c.selectDefault(isReady, options, rank+1)
 	}
 	if rank == none {
 		return none, false
@@ -225,7 +219,7 @@ func (c *Controller) listOptions() []option {
 			representative = *first - 1
 		}
 		state := &c.ranks[representative]
-		options = append(options, option{representative, state.sleeping != nil, state.hasYielded, state.wait})
+		options = append(options, option{representative, state.hasYielded, state.sleeping, state.wait})
 	}
 	if len(c.nodes) > 0 && slices.Equal(options, c.getLastNode().options) {
 		return c.getLastNode().options
@@ -256,7 +250,7 @@ func (c *Controller) selectDefault(isReady []bool, options []option, firstRank i
 		}
 		switch current := options[rank]; {
 		case !isReady[rank]:
-		case current.isAsleep:
+		case current.sleeping != nil:
 			hasSleeper = true
 		case current.wait == nil:
 			return int(current.representative)

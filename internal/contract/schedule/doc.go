@@ -18,8 +18,7 @@
 // One algorithm, source-set DPOR with sleep sets (Abdulla et al., POPL 2014), explores all orders of blocks. In the
 // unbounded search every step is a block. In the bounded search a block ends only where its rank waits or at one of
 // k preemption points, so the reduction is sound under the bound k. The races of level k yield the points of level
-// k+1. Before level 0, which can be exponential in the ranks, it tries each single point in the default order of the
-// ranks. The two searches alternate, and the unbounded one ends both.
+// k+1. The two searches alternate, and the unbounded one ends both.
 //
 // Nodes are identified from the start of their phase, so executions that reach a barrier with equal states share all
 // later nodes. Ranks that begin a phase with equal states are interchangeable until their first step.

@@ -121,8 +121,9 @@ func (o order) computeRaces(rankCount int) {
 }
 
 // listInitials returns the ranks that can run first in the reversal of a race, that of later first. The reversal is
-// later, after the transitions between the two that do not happen after earlier.
-func (o order) listInitials(earlier, later int) (ranks []int) {
+// later, after the transitions between the two that do not happen after earlier. Unless isExact, one of those is
+// in a block that can continue in the reversal, because it ends with a wait.
+func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 	isSeen := make([]bool, len(o[later].clock))
 	addFirstTransition := func(index int) {
 		isSeen[o[index].rank] = true
@@ -140,20 +141,27 @@ func (o order) listInitials(earlier, later int) (ranks []int) {
 		first = o[first].previous
 	}
 	addFirstTransition(first)
+	isExact = true
 	for index := earlier + 1; index < later; index++ {
+		if o[index].node == o[index-1].node && o.happensBefore(earlier, index) && !o.happensBefore(earlier, index-1) {
+			isExact = false
+		}
 		if !isSeen[o[index].rank] && !o[index].isErased {
 			addFirstTransition(index)
 		}
 	}
-	return ranks
+	return ranks, isExact
 }
 
-// canEndWait reports whether the reversal of a race changes what a rank is waiting for before it reaches later.
-func (o order) canEndWait(earlier, later int, current *wait) bool {
-	for index := earlier + 1; index < later; index++ {
-		if !o.happensBefore(earlier, index) && hasConflict(o[index].Accesses, current.accesses) {
-			return true
+// listWakers returns the transitions that conflict with accesses, and that follow earlier without happening after it:
+// the first of each rank but that of later.
+func (o order) listWakers(earlier, later int, accesses []Access) (indexes []int) {
+	isSeen := make([]bool, len(o[later].clock))
+	isSeen[o[later].rank] = true
+	for index := earlier + 1; index < len(o); index++ {
+		if !isSeen[o[index].rank] && !o.happensBefore(earlier, index) && hasConflict(o[index].Accesses, accesses) {
+			isSeen[o[index].rank], indexes = !o[index].isErased, append(indexes, index)
 		}
 	}
-	return false
+	return indexes
 }

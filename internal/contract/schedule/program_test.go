@@ -18,6 +18,8 @@ const (
 	awaitEither
 	// acquireLock retries until it has changed its location from 0 to 1.
 	acquireLock
+	// countLock is acquireLock, and its successful step also adds to the next location, as a mkdir does to a listing.
+	countLock
 	markLabel
 	enterBarrier
 )
@@ -34,11 +36,11 @@ type instruction struct {
 // program has the instructions of each rank.
 type program [][]instruction
 
-func generateProgram(random *rand.Rand) program {
+func generateProgram(random *rand.Rand, lock operation) program {
 	rankCount, hasBarrier, hasLoops := 2+random.IntN(3), random.IntN(4) == 0, random.IntN(3) > 0
 	operations := []operation{writeValue, writeValue, writeValue, addValue, skipIfEqual, skipIfEqual, markLabel}
 	if hasLoops {
-		operations = append(operations, awaitValue, awaitEither, acquireLock)
+		operations = append(operations, awaitValue, awaitEither, lock)
 	}
 	var generated program
 	for rank := range rankCount {
@@ -116,7 +118,7 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 		}
 	case awaitValue, awaitEither:
 		hasFailed = *value != current.value
-	case acquireLock:
+	case acquireLock, countLock:
 		if hasFailed = *value != 0; !hasFailed {
 			access.Mode, *value = Write, 1
 		}
@@ -129,6 +131,11 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 	}
 	if current.operation != markLabel {
 		step.Accesses = []Access{access}
+	}
+	if current.operation == countLock && !hasFailed {
+		next := (access.Location + 1) % locationCount
+		m.memory[next]++
+		step.Accesses = append(step.Accesses, Access{Location: next, Mode: Update, End: 1})
 	}
 	state.isAtSecondRead = hasFailed && current.operation == awaitEither && !state.isAtSecondRead
 	if !hasFailed {

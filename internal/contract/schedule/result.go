@@ -43,11 +43,11 @@ func (c *Controller) endPhase(hasBarrier bool) {
 		return
 	}
 	order(c.steps).computeRaces(len(c.ranks))
-	if c.task.Sample == nil && !c.task.IsRoundRobin {
+	if c.task.Sample == nil {
 		c.result.Reversals = c.listReversals(c.mergeBlocks())
 	}
 	if c.task.IsBounded {
-		c.result.Candidates = c.listCandidates(len(c.phases)-1, c.task.IsRoundRobin)
+		c.result.Candidates = c.listCandidates(len(c.phases) - 1)
 	}
 	effects := newEffectOrder(c.steps)
 	c.signature = effects.hashEffects(c.signature, func(int) bool { return true })
@@ -118,23 +118,43 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 }
 
 // listAlternatives returns sets of ranks. One of each must run at n to reverse a race.
-func (n *node) listAlternatives(transitions order, earlier, later int) [][]int {
-	if waiting := n.options[transitions[later].rank].wait; waiting != nil &&
-		!transitions.canEndWait(earlier, later, waiting) {
-		return nil
+func (n *node) listAlternatives(transitions order, earlier, later int) (sets [][]int) {
+	racing := n.options[transitions[later].rank]
+	var wakers []int
+	if racing.wait != nil {
+		wakers = transitions.listWakers(earlier, later, racing.wait.accesses)
 	}
+	if racing.wait == nil || len(wakers) > 0 && wakers[0] < later {
+		sets = n.selectInitials(transitions, earlier, later)
+	}
+	// A footprint depends on what its block reads. At n, the rank of later can therefore conflict with transitions that
+	// later commutes with. No execution shows those races while that rank is asleep or waiting.
+	if racing.sleeping != nil {
+		wakers = append(wakers, transitions.listWakers(earlier, later, racing.sleeping.Accesses)...)
+	}
+	for _, waker := range wakers {
+		sets = append(sets, n.selectInitials(transitions, earlier, waker)...)
+	}
+	return sets
+}
+
+// selectInitials returns sets of ranks. One of each must run at n so that later can precede earlier.
+func (n *node) selectInitials(transitions order, earlier, later int) [][]int {
 	var ranks []int
-	isCovered, hasReplacedRank := false, false
-	for _, rank := range transitions.listInitials(earlier, later) {
+	isCovered := false
+	initials, isExact := transitions.listInitials(earlier, later)
+	for _, rank := range initials {
 		current := n.options[rank]
-		switch hasReplacedRank = hasReplacedRank || int(current.representative) != rank; {
-		case current.isAsleep || int(current.representative) == n.Rank:
+		// The subtree of a replaced rank is omitted, and with it the races that would add the other initials.
+		isExact = isExact && int(current.representative) == rank
+		switch {
+		case current.sleeping != nil || int(current.representative) == n.Rank:
 			isCovered = true
 		case current.wait == nil && !slices.Contains(ranks, int(current.representative)):
 			ranks = append(ranks, int(current.representative))
 		}
 	}
-	if hasReplacedRank { // Its subtree is omitted, and with it the races that would add the other initials.
+	if !isExact {
 		return slices.Collect(slices.Chunk(ranks, 1))
 	}
 	if isCovered || len(ranks) == 0 {
@@ -145,7 +165,7 @@ func (n *node) listAlternatives(transitions order, earlier, later int) [][]int {
 
 // listCandidates returns a point before each step that races with a later one, and the timeouts. A preemption before
 // any other step can move behind that step.
-func (p *phase) listCandidates(phaseIndex int, includesFirstSteps bool) (candidates []Candidate) {
+func (p *phase) listCandidates(phaseIndex int) (candidates []Candidate) {
 	hasLaterRace, blockEnds := make([]bool, len(p.steps)), make([]int, len(p.nodes))
 	for _, step := range p.steps {
 		blockEnds[step.node] = step.sequence + 1
@@ -154,7 +174,7 @@ func (p *phase) listCandidates(phaseIndex int, includesFirstSteps bool) (candida
 		}
 	}
 	for index, step := range p.steps {
-		if hasLaterRace[index] && (includesFirstSteps || index > p.nodes[step.node].firstStep) {
+		if hasLaterRace[index] && index > p.nodes[step.node].firstStep {
 			point := Point{Phase: phaseIndex, Rank: step.rank, StepCount: step.sequence}
 			candidates = append(candidates, Candidate{Point: point, BlockEnd: blockEnds[step.node]})
 		}

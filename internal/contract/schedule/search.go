@@ -11,8 +11,6 @@ const (
 	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
 	// need no more.
 	unboundedLead = 160
-	// roundRobinShare is the number of tasks of roundRobinLevel per further unbounded task. Other levels get one.
-	roundRobinShare = 8
 )
 
 // Search is the frontier of the exploration. Its fields are exported for serialization only.
@@ -57,9 +55,6 @@ type Bound struct {
 	// PreemptionCount means those with at most that many preemptions, or none if it is -1. The timeout of a loop
 	// counts as one, unless no other rank can run.
 	PreemptionCount int
-	// HasRoundRobin means those in which the ranks take turns in ascending order, each until it waits, with at most one
-	// preemption. Their number is linear even if the orders of the ranks alone are too many.
-	HasRoundRobin bool
 }
 
 // NewSearch returns a search that has explored nothing. seed affects only the tasks after BeginSampling.
@@ -70,9 +65,8 @@ func NewSearch(seed uint64) *Search {
 }
 
 func (s *Search) resetFrontier() {
-	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead*roundRobinShare
+	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead
 	s.addTask(Task{})
-	s.addTask(Task{IsBounded: true, IsRoundRobin: true})
 	s.addTask(Task{IsBounded: true})
 }
 
@@ -86,16 +80,13 @@ func (s *Search) addTask(task Task) {
 
 // GetBound returns what the results so far cover.
 func (s *Search) GetBound() Bound {
-	finishedLevel := s.findOpenLevel() - 1
-	return Bound{
-		IsComplete:      s.Levels[unboundedLevel].OpenCount == 0,
-		PreemptionCount: max(finishedLevel-firstBoundedLevel, -1), HasRoundRobin: finishedLevel >= roundRobinLevel,
-	}
+	isComplete := s.Levels[unboundedLevel].OpenCount == 0
+	return Bound{IsComplete: isComplete, PreemptionCount: s.findOpenLevel() - 1 - firstBoundedLevel}
 }
 
 // findOpenLevel returns the index of the first unfinished level of the bounded search, or len(s.Levels).
 func (s *Search) findOpenLevel() int {
-	index := roundRobinLevel
+	index := firstBoundedLevel
 	for index < len(s.Levels) && s.Levels[index].OpenCount == 0 {
 		index++
 	}
@@ -173,13 +164,10 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		return isNew
 	}
 	s.Levels[result.Task.getLevel()].OpenCount--
-	switch result.Task.getLevel() {
-	case unboundedLevel:
-		s.Lead += roundRobinShare
-	case roundRobinLevel:
+	if result.Task.IsBounded {
 		s.Lead--
-	default:
-		s.Lead -= roundRobinShare
+	} else {
+		s.Lead++
 	}
 	for _, follower := range result.Task.Followers {
 		s.Levels[follower.getLevel()].OpenCount--
@@ -261,9 +249,6 @@ func (s *Search) addCandidate(prefix Task, start PhaseResult, candidate Candidat
 	end := Point{Phase: candidate.Point.Phase, Rank: candidate.Point.Rank, StepCount: candidate.BlockEnd}
 	moved := slices.DeleteFunc(slices.Clone(extended), func(point Point) bool { return point == end })
 	for _, prefix.Points = range [][]Point{moved, extended} {
-		if prefix.IsRoundRobin && len(prefix.Points) > 1 {
-			continue
-		}
 		if key := prefix.hashPoints(candidate.Point.Phase, start); !s.PointSets[key] {
 			s.PointSets[key] = true
 			s.addTask(prefix)

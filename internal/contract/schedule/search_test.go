@@ -91,8 +91,13 @@ func (m machine) isBlocked(p program, rank int) bool {
 // compareWithEnumeration checks each bound that the search states. prepareRound is called before each round.
 func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	taskCount, classCount := 0, 0
-	for seed := *firstSeed; seed < *firstSeed+*programCount; seed++ {
-		p := generateProgram(rand.New(rand.NewPCG(seed, 0)))
+	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 102828, 209123, 306400} // Regression seeds.
+	for index := range *programCount {
+		seeds = append(seeds, *firstSeed+index)
+	}
+	for index := range 2 * len(seeds) {
+		seed, lock := seeds[index/2], []operation{acquireLock, countLock}[index%2]
+		p := generateProgram(rand.New(rand.NewPCG(seed, 0)), lock)
 		expected, found, search := p.enumerateOutcomes(), map[string]bool{}, NewSearch(0)
 		for isMissing := false; !search.GetBound().IsComplete && !isMissing && len(found) < len(expected); {
 			prepareRound(search)
@@ -160,26 +165,6 @@ func TestSerializationDoesNotChangeTheSearch(t *testing.T) {
 	actual, expected := serialized.GetBound(), direct.GetBound()
 	if actual != expected || expected.PreemptionCount < 0 {
 		t.Errorf("the bound is %+v, expected %+v with a finished level", actual, expected)
-	}
-}
-
-func TestRoundRobinLevelHasTheOutcomeOfEveryPoint(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*programCount; seed++ {
-		p, found, search := generateProgram(rand.New(rand.NewPCG(seed, 0))), map[string]bool{}, NewSearch(0)
-		for search.Lead = 0; !search.GetBound().HasRoundRobin; search.Lead = 0 {
-			for _, task := range search.TakeTasks() {
-				result, final := p.runTask(task, seed%2 == 0)
-				search.AddResult(result)
-				found[final.describeOutcome()] = true
-			}
-		}
-		for index := range 2 * len(p) * 8 {
-			point := Point{Phase: index % 2, Rank: index / 2 % len(p), StepCount: index / 2 / len(p)}
-			_, final := p.runTask(Task{IsBounded: true, IsRoundRobin: true, Points: []Point{point}}, false)
-			if !found[final.describeOutcome()] {
-				t.Fatalf("seed %d, %v: the level lacks %s, which %+v has", seed, p, final.describeOutcome(), point)
-			}
-		}
 	}
 }
 

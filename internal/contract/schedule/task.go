@@ -11,9 +11,6 @@ import (
 type Task struct {
 	// IsBounded ends blocks only at Points, and where a rank waits or yields.
 	IsBounded bool `cbor:",omitempty"`
-	// IsRoundRobin, with IsBounded, has no Branches: the ranks take turns in ascending order.
-	// A point ends or skips a turn.
-	IsRoundRobin bool `cbor:",omitempty"`
 	// Points are sorted by comparePoints.
 	Points []Point `cbor:",omitempty"`
 	// Branches are the decisions that differ from the default, in their order.
@@ -115,14 +112,11 @@ type Candidate struct {
 }
 
 // The results of getLevel. Each preemption adds 1 to firstBoundedLevel.
-const unboundedLevel, roundRobinLevel, firstBoundedLevel = 0, 1, 2
+const unboundedLevel, firstBoundedLevel = 0, 1
 
 func (t Task) getLevel() int {
 	if !t.IsBounded {
 		return unboundedLevel
-	}
-	if t.IsRoundRobin {
-		return roundRobinLevel
 	}
 	level := firstBoundedLevel + len(t.Points)
 	for _, branch := range t.Branches {
