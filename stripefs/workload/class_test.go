@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 var (
@@ -98,6 +99,21 @@ def run(io, rank):
 		const format = "complete: %d classes in %d executions\n%s"
 		return fmt.Sprintf(format, result.classCount, result.executionCount, strings.Join(result.outcomes, "\n"))
 	})
+}
+
+func TestPollOnAListingCoversOnePreemption(t *testing.T) {
+	const source = `ranks = 16
+def run(io, rank):
+    io.create("/%d" % rank)
+    while rank == 0 and len(io.list_dir("/")) < ranks:
+        pass
+`
+	var violation error
+	result := searchScript(t, source, 300, stripefs.DescribeRequest)
+	if !result.IsComplete && result.PreemptionCount < 1 {
+		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	}
+	testutil.ExpectKnownBug(t, "each subset of the names is a schedule", violation)
 }
 
 const randomScriptFormat = `ranks = 2

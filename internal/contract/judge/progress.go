@@ -139,7 +139,7 @@ func (p *Progress) refillQueue(runBudget int64) {
 	// the budget, since those with one are far more.
 	bound := p.Search.GetBound()
 	hasVerdict := bound.PreemptionCount >= 1 || len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
-		bound.HasRoundRobin && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
+		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
 	if hasVerdict && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.IsSampling = true
 		p.Search.BeginSampling()

@@ -26,6 +26,8 @@ type Search struct {
 	Generation         int
 	// Lead is negative while it is the turn of the unbounded search.
 	Lead int
+	// IsDeepening is whether the bounded search has begun.
+	IsDeepening bool
 	// StepCount is the highest Result.StepCount of a class.
 	StepCount   int
 	IsSampling  bool
@@ -165,7 +167,7 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	}
 	s.Levels[result.Task.getLevel()].OpenCount--
 	if result.Task.IsBounded {
-		s.Lead--
+		s.Lead, s.IsDeepening = s.Lead-1, true
 	} else {
 		s.Lead++
 	}

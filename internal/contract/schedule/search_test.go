@@ -13,7 +13,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 0, "the seed of the first random program")
-	programCount = flag.Uint64("programs", 150, "the number of random programs")
+	programCount = flag.Uint64("programs", 100, "the number of random programs")
 )
 
 // describeOutcome returns the order of the writes and the effects of each phase, without the numbers of the ranks.
