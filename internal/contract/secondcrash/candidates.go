@@ -86,6 +86,9 @@ func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
 func (e *Evaluation) findPair(conditions ...guard.Guard) (persistence.Set, guard.Answer) {
 	var cube guard.Cube
 	answer := e.Table.NewSolver().Solve(e.Table.And(conditions...), e.solverBudget, &cube)
+	if answer == guard.Unknown { // The searches that exceed their budget then take two budgets in all.
+		e.solverBudget /= 2
+	}
 	return e.closeCube(cube), answer
 }
 

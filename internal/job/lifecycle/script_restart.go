@@ -41,6 +41,14 @@ func isScriptRestart(scenario task.Scenario) bool { return scenario.IsScriptRest
 // One finding can break several assertions. So an element with only the layer, damage and message follows for each.
 func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) {
 	s := r.newSearch(runBudget)
+	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
+	explored, err := explore.FindClasses(s.table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
+	for _, leaf := range explored.Leaves {
+		if leaf.Failure != nil && s.table.NewSolver().Solve(leaf.Guard, pointSolverBudget, nil) != guard.Unsatisfiable {
+			s.passing = s.table.And(s.passing, leaf.Guard.Not())
+		}
+	}
+	s.err = err
 	s.searchScriptRestart(guard.Exported{})
 	findings := s.result.Findings
 	for _, failure := range s.secondFailures {
