@@ -183,6 +183,16 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 	return candidate
 }
 
+// FindFirstCrash returns the first crash of a pair in failing, or nil. It prefers a pair whose second crash is a kill.
+func (e *Evaluation) FindFirstCrash(failing guard.Guard) persistence.Set {
+	for _, preferred := range []guard.Guard{e.Table.And(e.listLosslessGuards()...), guard.True} {
+		if pair, answer := e.findPair(failing, preferred); answer == guard.Satisfiable {
+			return e.getFirstCrash(pair)
+		}
+	}
+	return nil
+}
+
 // ListAuditedCrashes returns at most limit first crashes that pass alone. Together they make restart change files at
 // as many call stacks as a greedy choice reaches.
 func (e *Evaluation) ListAuditedCrashes(limit int) (crashes []persistence.Set) {

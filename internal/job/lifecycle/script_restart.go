@@ -22,6 +22,8 @@ const (
 	auditedCrashLimit = 2
 	// unexploredBudgetDivisor reduces the run budget of a job that cannot pass, and whose pairs would reach the same limit.
 	unexploredBudgetDivisor = 64
+	// damagedFilesCost is the Runner.explorationCost after which addDamagedFiles makes no further attempt.
+	damagedFilesCost = 2_000_000
 	// secondCrashPrefix precedes the task.LimitError.Reason of a limit that follows the first crash.
 	secondCrashPrefix = "after a second crash, "
 	// unconfirmedReason is that of a failure that no real execution has shown.
@@ -134,6 +136,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	}
 	view := s.selectRanks(scenario, ranks)
 	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
+		s.addDamagedFiles(view, evaluation)
 		return
 	}
 	audited := evaluation.ListAuditedCrashes(auditedCrashLimit)
@@ -169,6 +172,26 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 			classes, s.err = s.table.Import(candidate.FirstCrashes)
 			s.addLimit(task.LimitError{Reason: unconfirmedReason, Source: source}, s.table.Or(classes...))
 		}
+	}
+}
+
+// addDamagedFiles reproduces a pair for each file that a failure names, and no finding does yet. It affects no verdict,
+// so SearchSecondCrashes, which has no features, omits it.
+func (s *search) addDamagedFiles(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
+	isTried, costLimit := map[string]bool{"": true}, s.explorationCost+damagedFilesCost
+	for _, leaf := range evaluation.Leaves {
+		hasFile := func(found report.Finding) bool { return slices.Contains(found.Files, leaf.Failure.File) }
+		if leaf.Failure == nil || isTried[leaf.Failure.File] || slices.ContainsFunc(s.result.Damage, hasFile) {
+			continue
+		}
+		if isTried[leaf.Failure.File] = true; len(s.result.Damage) == 0 || s.explorationCost > costLimit || s.features == nil {
+			return
+		}
+		stepCount := evaluation.Table.GetSolverStepCount()
+		if crash := evaluation.FindFirstCrash(leaf.Guard); crash != nil {
+			s.restartAfter(crash, scenario)
+		}
+		s.explorationCost += (evaluation.Table.GetSolverStepCount() - stepCount) / solverStepsPerCost
 	}
 }
 
