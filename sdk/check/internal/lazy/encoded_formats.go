@@ -140,10 +140,15 @@ func (w *segmentWriter) writeJSON(isPresent condition, v value, depth int) {
 	}
 }
 
-// decodeEncoded implements json.decode for a prefix of an encoded list or dict, and returns nil for any other text.
+// decodeEncoded implements json.decode for the bytes of an encodedData, and returns nil for any other text.
 func (e *evaluator) decodeEncoded(t *text, fallback value) value {
 	d, start := t.findEncodedRange()
-	if d == nil || start != 0 || getContainer(d.operand) == nil {
+	isScalar := func(current guarded) bool { return getContainer(current.value) == nil }
+	if d == nil || start != 0 || slices.ContainsFunc(listCases(d.operand), isScalar) {
+		// The parser would combine the variants of all bytes, whereas an enumeration finds only the possible contents.
+		if slices.ContainsFunc(t.spans, func(current span) bool { return current.source.hasDependentCells }) {
+			return e.decodeStockJSON(t, fallback)
+		}
 		return nil
 	}
 	return e.forkOnCondition(d.getLength().testAtLeast(t.length.maximum+1+d.whitespaceLength), func() value {

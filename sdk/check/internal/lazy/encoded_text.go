@@ -94,7 +94,7 @@ func (e *evaluator) newEncodedText(d *encodedData) value {
 		return cells[position]
 	}
 	length := d.getLength()
-	return &text{spans: []span{{source: &source{cellLength: 1, getCell: getCell, encoded: d}, end: length.maximum}}, length: length}
+	return &text{spans: []span{{source: &source{cellLength: 1, getCell: getCell, encoded: d, hasDependentCells: true}, end: length.maximum}}, length: length}
 }
 
 // findEncodedRange returns nil unless t is the slice of an encoded string from start to start+t.length.maximum.

@@ -54,7 +54,7 @@ func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []logged
 		c, offset, _ := cutRange(getTorn(), position, position+1).locateByte(0)
 		return detached.projectCell(c, offset, offset+1)
 	}
-	return &text{isBytes: true, spans: []span{{source: &source{cellLength: 1, getCell: getCell}, end: length.maximum}}, length: length}
+	return &text{isBytes: true, spans: []span{{source: &source{cellLength: 1, getCell: getCell, hasDependentCells: true}, end: length.maximum}}, length: length}
 }
 
 func (e *evaluator) buildTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {

@@ -115,6 +115,8 @@ type source struct {
 	literal string
 	// encoded is nil, or what the cells are the bytes of.
 	encoded *encodedData
+	// hasDependentCells marks the bytes of an encodedData, torn or not. Few combinations of their variants are possible.
+	hasDependentCells bool
 }
 
 // locateByte returns the cell that holds the byte at offset, and its offset there.
