@@ -336,7 +336,7 @@ func TestTotalIsExactOrAbsentUnderEveryBudget(t *testing.T) {
 	graph, _ := readLargeVector(t)
 	var workBudget statespace.WorkBudget
 	total := statespace.NewSpace(graph, nil, nil).Count(statespace.Selection{}, &workBudget)
-	p, f := policy{sliceWork: workBudget.Work / 30, splitWork: workBudget.Work / 200}, &fixture{graph: graph}
+	p, f := policy{inlineWork: 1, sliceWork: workBudget.Work / 30, splitWork: workBudget.Work / 200}, &fixture{graph: graph}
 	var areCounted []bool
 	for p.totalWork = workBudget.Work / 16; p.totalWork < 32*workBudget.Work; p.totalWork *= 2 {
 		summary, _ := f.runUnits(t, 0, p, 1)
