@@ -157,3 +157,27 @@ def check(io):
 		violation,
 	)
 }
+
+func TestCauseOfAnExtendingWriteCoversTheTailOfALaterOverwrite(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+def setup(io):
+    io.write(io.create("/f"), 0, "0 header")
+def run(io, rank):
+    file = io.open("/f")
+    if rank == 1:
+        io.write(file, 8, "record")
+    io.barrier()
+    if rank == 0:
+        io.write(file, 0, "1")
+def check(io):
+    if io.holds("/f", 0, "1"):
+        io.expect("/f", 8, "record")
+`
+	executions := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
+	requireNoScheduleErrors(t, executions)
+	if !hasFailure(t, executions) {
+		t.Error("no execution fails, expected the loss of the record at offset 8")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -146,7 +147,10 @@ type remainder struct {
 }
 
 // excludeCauses returns the crashes that lack the causes of assertion. callNodes has the persist nodes of each call.
-func excludeCauses(table *guard.Table, callNodes [][]persistence.Node, assertion Assertion, causes []Cause) remainder {
+// tails is nil unless table has a contract graph.
+func excludeCauses(
+	table *guard.Table, callNodes [][]persistence.Node, tails []graph.Change, assertion Assertion, causes []Cause,
+) remainder {
 	hasPassed := slices.Repeat([]guard.Guard{guard.False}, len(callNodes))
 	hasBegun, conditions := slices.Clone(hasPassed), []guard.Guard(nil)
 	for _, known := range causes {
@@ -172,6 +176,17 @@ func excludeCauses(table *guard.Table, callNodes [][]persistence.Node, assertion
 			conditions,
 			table.Or(hasPassed[index].Not(), table.And(listLiterals(table, guard.Cube{In: nodes})...)),
 		)
+	}
+	for _, tail := range tails { // On real servers, the length of a sector is a change of the write that extends it.
+		isExtended := guard.False
+		for _, index := range tail.ExtendingCalls {
+			isExtended = table.Or(isExtended, hasPassed[index])
+		}
+		if g := table.GetGraph(); isExtended != guard.False {
+			isDurable := table.And(isExtended, table.NewLiteral(g.GetEventNode(g.Trace.Calls[tail.Call].Begin)))
+			isForced[tail.Node] = table.Or(isForced[tail.Node], isDurable)
+			conditions = append(conditions, table.Or(isDurable.Not(), table.NewLiteral(tail.Node)))
+		}
 	}
 	rewrite := func(f guard.Guard) guard.Guard { return f }
 	if len(conditions) > 0 {
@@ -213,7 +228,7 @@ func FindCauses(table *guard.Table, suspects []Suspect, known []Cause) []Cause {
 	}
 	for _, current := range suspects {
 		for model := (guard.Cube{}); ; model = (guard.Cube{}) {
-			remaining := excludeCauses(table, callNodes, current.Assertion, causes)
+			remaining := excludeCauses(table, callNodes, nil, current.Assertion, causes)
 			if remaining.solveUnion(current.Guards, guard.True, &model) != guard.Satisfiable {
 				break
 			}

@@ -25,6 +25,8 @@ type classIndex struct {
 	predecessors [][]int
 	// laterNodes has, for each step, the first beginning, return or mark of its rank that implies it, or noNode.
 	laterNodes []persistence.Node
+	// tails has the changes of the kind graph.Tail.
+	tails []graph.Change
 	// The other fields are parallel to Trace.Calls. requestSteps are those that reach a server.
 	callNodes    [][]persistence.Node
 	callChanges  [][]locatedChange
@@ -157,6 +159,9 @@ func (x *classIndex) indexChanges() {
 	pieces := map[int32][]piece{}
 	for _, c := range x.graph.ListChanges() {
 		call := &t.Calls[c.Call]
+		if c.Kind == graph.Tail {
+			x.tails = append(x.tails, c)
+		}
 		if x.callNodes[c.Call] = append(x.callNodes[c.Call], c.Node); len(x.requestSteps[c.Call]) == 0 {
 			continue // A client may cache a change.
 		}

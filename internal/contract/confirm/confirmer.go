@@ -62,7 +62,7 @@ func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error)
 	var openCubes []guard.Guard
 	for {
 		var model guard.Cube
-		remaining := excludeCauses(table, c.index.callNodes, suspect.Assertion, c.servers.ListCauses())
+		remaining := excludeCauses(table, c.index.callNodes, c.index.tails, suspect.Assertion, c.servers.ListCauses())
 		unrefuted := table.Or(c.refutedCubes...).Not()
 		switch answer := remaining.solveUnion(suspect.Guards, table.And(unrefuted, table.Or(openCubes...).Not()), &model); {
 		case answer == guard.Unsatisfiable:

@@ -72,6 +72,8 @@ type Change struct {
 	DirectoryIDs []uint64
 	FileID       uint64
 	Offset       int64
+	// ExtendingCalls has, for a Tail, the writes beyond Offset in its sector. The sync of any ends the loss of the Tail.
+	ExtendingCalls []int32
 }
 
 // ListChanges returns the changes outside the setup, by call. A Size or a Data also stands for the earlier changes
@@ -80,7 +82,9 @@ func (g *Graph) ListChanges() (changes []Change) {
 	for index := range g.history.calls {
 		if current := &g.history.calls[index]; !current.isSetup() {
 			for _, c := range current.changes {
-				changes = append(changes, Change{c.node, int32(index), c.kind, c.journalIDs, current.FileID, c.offset})
+				changes = append(changes, Change{
+					c.node, int32(index), c.kind, c.journalIDs, current.FileID, c.offset, g.history.listExtendingCalls(c),
+				})
 			}
 		}
 	}

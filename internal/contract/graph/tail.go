@@ -109,6 +109,18 @@ func followsUnsyncedExtension(extents []*extent, last *call, length int64) (hasE
 	return hasExtension
 }
 
+// listExtendingCalls returns the Change.ExtendingCalls of c.
+func (h *history) listExtendingCalls(c *change) (callIndexes []int32) {
+	if c.kind != Tail {
+		return nil
+	}
+	tails := h.files[c.call.FileID].sectors[c.offset/h.sectorSize].tails
+	for _, e := range tails[slices.IndexFunc(tails, func(t *tail) bool { return t.change == c })].extensions {
+		callIndexes = append(callIndexes, e.call.index)
+	}
+	return callIndexes
+}
+
 // getLoss returns the condition that the sector ends at t.offset.
 func (t *tail) getLoss(table *guard.Table) guard.Guard {
 	if !t.hasLoss {
