@@ -177,6 +177,9 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 		start = s.graph.GetEventNode(s.startedEvent)
 	}
 	domain := explore.Domain{Condition: table.NewLiteral(start), HasExecuted: s.hasExecuted}
+	if !s.scenario.IsScriptRestart { // Its cost is the target's, such as the check of all disks after a first start.
+		runBudget = max(runBudget, explore.DefaultRunBudget)
+	}
 	options := explore.Options{RunBudget: runBudget, SkipsLossSearch: s.scenario.IsScriptRestart}
 	classes, err := explore.FindClassesWithin(table, s.program, options, domain)
 	s.solverStepCount = table.GetSolverStepCount()
