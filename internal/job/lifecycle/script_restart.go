@@ -154,6 +154,10 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 // another execution. It leaves a limit unless the job decides that on the contract graph.
 func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcrash.Candidate) {
 	isConfirmed, hasFailure := map[string]bool{}, map[string]bool{}
+	// The solver's first crashes are early. A witness after the last one shows the damage to all files.
+	if last := buildFinalCrashes(s.graph)[0]; len(candidates) > 0 && s.table.Evaluate(s.passing, last) {
+		s.restartAfter(last, scenario)
+	}
 	for _, candidate := range candidates {
 		key := fmt.Sprint(candidate.FirstCrash)
 		if _, isSearched := hasFailure[key]; !isSearched {
@@ -179,12 +183,15 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 // so SearchSecondCrashes, which has no features, omits it.
 func (s *search) addDamagedFiles(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
 	isTried, costLimit := map[string]bool{"": true}, s.explorationCost+damagedFilesCost
+	if len(s.result.Damage) == 0 || s.features == nil {
+		return
+	}
 	for _, leaf := range evaluation.Leaves {
 		hasFile := func(found report.Finding) bool { return slices.Contains(found.Files, leaf.Failure.File) }
 		if leaf.Failure == nil || isTried[leaf.Failure.File] || slices.ContainsFunc(s.result.Damage, hasFile) {
 			continue
 		}
-		if isTried[leaf.Failure.File] = true; len(s.result.Damage) == 0 || s.explorationCost > costLimit || s.features == nil {
+		if isTried[leaf.Failure.File] = true; s.explorationCost > costLimit {
 			return
 		}
 		stepCount := evaluation.Table.GetSolverStepCount()
