@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 
@@ -35,10 +37,7 @@ if it is empty or missing. A server that SIGINT or SIGTERM has not stopped start
 				return err
 			}
 			directory := arguments[1]
-			if err := os.MkdirAll(directory, 0o750); err != nil {
-				return err
-			}
-			local, err := disk.LockDirectory(directory)
+			local, err := lockOrCreateDirectory(directory)
 			if err != nil {
 				return err
 			}
@@ -80,4 +79,16 @@ func dialPeers(ctx context.Context, key *wire.Key, addresses []string) (wire.Net
 	}
 	context.AfterFunc(ctx, func() { _ = network.Close() })
 	return stripefs.NewMemberNetwork(network), nil
+}
+
+// lockOrCreateDirectory makes no stat of an existing directory, as os.MkdirAll would. Inside a checker, each path
+// whose times are read costs one more run per crash state.
+func lockOrCreateDirectory(directory string) (*disk.OS, error) {
+	if local, err := disk.LockDirectory(directory); !errors.Is(err, fs.ErrNotExist) {
+		return local, err
+	}
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return nil, err
+	}
+	return disk.LockDirectory(directory)
 }
