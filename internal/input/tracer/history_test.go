@@ -10,16 +10,25 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
+// pythonPrelude lets a new task reach its first step before the parent continues, without a wait for that step. The
+// delay consists of traced calls, so load lengthens it as much as it slows the new task.
 const pythonPrelude = `import mmap, os, select, threading, time
 file = os.open('a/f', os.O_RDWR)
 def sync(): os.fsync(os.open('a', 0))
 def sync_log(): os.fsync(os.open('log', os.O_CREAT))
 def finish(): os.mkdir('a/done')
+def run_steps(has_started, steps): has_started[0] = 1; [step() for step in steps]
+def delay_parent(has_started):
+	while not has_started[0]: time.sleep(0.01)
+	for _ in range(20): time.sleep(0.01); os.close(os.open(os.devnull, os.O_WRONLY))
 def start_thread(*steps):
-	thread = threading.Thread(target=lambda: [step() for step in steps]); thread.start(); time.sleep(0.2); return thread
+	has_started = [0]
+	thread = threading.Thread(target=run_steps, args=[has_started, steps])
+	thread.start(); delay_parent(has_started); return thread
 def start_process(*steps):
-	if os.fork() == 0: [step() for step in steps]; os._exit(0)
-	time.sleep(0.2)
+	has_started = mmap.mmap(-1, 1)
+	if os.fork() == 0: run_steps(has_started, steps); os._exit(0)
+	delay_parent(has_started)
 `
 
 // recordHistories traces a Python program on the server a, which starts with the empty file f.
