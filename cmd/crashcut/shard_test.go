@@ -79,7 +79,7 @@ func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
 	// The root alone explores compare. One exploration of checksum takes 172,000 runs, and its parts read some sectors again.
 	// Most other runs are those of second crashes, on all sectors.
 	// runLimits is within 1% of the actual counts, so that a partial repeat exceeds it.
-	runLimits := map[string]int64{"compare": 251_000, "checksum": 381_500}
+	runLimits := map[string]int64{"compare": 255_000, "checksum": 385_000}
 	unitLimits := map[string]int64{"compare": 1, "checksum": 14}
 	for _, actual := range w.parseReports(output, 2) {
 		isChecksum := actual.Name == "checksum"

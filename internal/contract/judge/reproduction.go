@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// executionRunBudget and executionWorkLimit end the exploration of a recorded execution.
+	// executionRunBudget and executionWorkLimit end the exploration of a recorded execution. Both grow with the
+	// run budget.
 	executionRunBudget, executionWorkLimit = explore.DefaultRunBudget / 4, 16 * explore.DefaultWorkBudget
 	// secondCrashFactor is the work of Oracle.SearchSecondCrashes, relative to that of the recording.
 	secondCrashFactor = 20
@@ -104,10 +105,11 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 		return !isClientLayer(phase.Layer) && !isReadByClients && !e.hasStrongerContract()
 	})
 	table := guard.NewTable(g)
+	factor := min(e.selector.getRunBudget()/explore.DefaultRunBudget, 1<<20)
 	result, err := explore.FindClasses(
 		table,
 		program,
-		explore.Options{RunBudget: executionRunBudget, WorkLimit: executionWorkLimit},
+		explore.Options{RunBudget: factor * executionRunBudget, WorkLimit: factor * executionWorkLimit},
 	)
 	if err != nil && !errors.Is(err, explore.ErrWorkLimit) {
 		e.addLimit(task.LimitError{Reason: err.Error()})

@@ -1,4 +1,4 @@
-# Advice: some states were unexplorable
+# Advice: another one appeared: workload ends with an error
 # The barrier would keep rank 0 polling forever in another schedule.
 ranks = 2
 def run(io, rank):
