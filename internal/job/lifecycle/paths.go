@@ -38,6 +38,8 @@ func (s *search) findPathCrashes() (crashes []persistence.Set) {
 			crashes = append(crashes, crash)
 		}
 	}
+	// A scenario starts from the first crash with its features, and the one before any event has interrupted nothing.
+	slices.SortStableFunc(crashes, func(a, b persistence.Set) int { return min(b.CountNodes(), 1) - min(a.CountNodes(), 1) })
 	return crashes
 }
 
