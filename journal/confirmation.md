@@ -45,7 +45,8 @@ returned. The other remains, below.
   `fsync`, which has disk calls there but no change in the graph.
 - Keeping only failing executions left the calls of other branches untested in the file system's layer. A class with a new call site is retained.
 - The rules for conflicts also raced a move in each placement, which the mutant `move-unlocks-early` needs. They also ran a race after all other ranks, whose writes would
-  hide the damage of `write-ignores-generation`. Both are now plans of the file system's layer.
+  hide the damage of `write-ignores-generation`. Both are now plans of the file system's layer. The late race
+  interrupts the write that reaches furthest: a concurrent larger write explained the size under `write-ignores-racing-truncate`.
 - An empty write read the file's size, and so raced with every extension: one checkpoint of 40 ranks had 163 classes and no end. It now reads only the existence.
 - Under another contract, the program's calls decide the file system's verdict, so one execution of each class is judged.
 

@@ -61,7 +61,7 @@ func (p *profile) listPlans(assignments []assignment) (plans []plan, classCount 
 		plans = []plan{{rankOrder: 1}, {rankOrder: -1}}
 		classes := p.listRaces()
 		if slices.ContainsFunc(p.segments, func(s *segment) bool { return s.rank > 1 }) {
-			classes = append(classes, listLateRaces(classes)...)
+			classes = append(classes, p.listLateRaces(classes)...)
 		}
 		racePlans, classCount = p.planRaces(classes, nil)
 	}

@@ -18,7 +18,8 @@ type race struct {
 	exchangeIndex int
 	// isSplit lets the first half of the exchange's requests precede inner too.
 	isSplit bool
-	// isLate starts outer only when no other rank can run, so that none overwrites the result of the race.
+	// isLate starts outer only when no other rank can run, and then continues its rank alone, so that none overwrites
+	// the result of the race.
 	isLate      bool
 	class       raceClass
 	description string
@@ -200,12 +201,15 @@ func (p *profile) listRaces() (lists [][]race) {
 }
 
 // listLateRaces returns a late variant of each of classes in which a call interrupts one that sets the same name, size or bytes.
-func listLateRaces(classes [][]race) (late [][]race) {
+// It interrupts the call that reaches furthest, whose size no concurrent call can explain.
+func (p *profile) listLateRaces(classes [][]race) (late [][]race) {
 	isChange := func(name string) bool {
 		return slices.Contains([]string{"create", "write", "truncate", "mkdir", "rmdir", "rename", "unlink"}, name)
 	}
+	getEnd := func(s *segment) int64 { return p.getCall(s).Offset + int64(len(p.getCall(s).Data)) }
 	for _, races := range classes {
-		variant, class := races[0], races[0].class
+		variant := slices.MaxFunc(races, func(a, b race) int { return cmp.Compare(getEnd(a.outer), getEnd(b.outer)) })
+		class := variant.class
 		commutes := class.relation > sameObject || !isChange(class.outerName) || !isChange(class.innerName) ||
 			class.relation != sameRange && class.outerName == "write" && class.innerName == "write"
 		if variant.isLate = true; !commutes && variant.exchangeIndex > 0 {

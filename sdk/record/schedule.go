@@ -107,13 +107,17 @@ func (r *recorder) scheduleExchange(rank *tracedRank, e *exchange) {
 	deliver := func() { r.deliverRequests(e, 0, len(e.requests)) }
 	position, exchangeIndex := e.segment.segmentID, len(e.segment.exchangeSizes)-1
 	switch current := r.races[position]; {
+	case rank.lateInner != nil && position != rank.lateInner.segmentID:
+		rank.lateInner, r.holds = nil, append(r.holds, &hold{priority: innerPriority, deliver: deliver})
 	case r.plan.rankOrder != 0 && !rank.hasBegunPhase:
 		rank.hasBegunPhase = true
 		priority := latePriority + len(r.ranks) + r.plan.rankOrder*rank.index // A race may be waiting for the rank.
 		r.holds = append(r.holds, &hold{priority: priority, deliver: deliver})
 	case current != nil && position == current.inner.segmentID && exchangeIndex == 0:
 		outerRank := r.ranks[current.outer.rank]
-		current.innerExchange = e
+		if current.innerExchange = e; current.isLate {
+			rank.lateInner = current.inner
+		}
 		r.holds = append(r.holds, &hold{awaitedRank: outerRank, priority: innerPriority, deliver: deliver, condition: func() bool {
 			return current.isOuterPaused() || outerRank.hasLeftSegment(current.outer)
 		}})

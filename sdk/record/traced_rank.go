@@ -28,6 +28,8 @@ type tracedRank struct {
 	// read is the current call of TraceRead, or zero. finishedReads has the last segmentIndex of each, plus 1.
 	read          pathRead
 	finishedReads map[pathRead]int
+	// lateInner, unless nil, is the inner segment of a late race, after which the rank waits for the outer one.
+	lateInner *segment
 	// hasBegunPhase is whether the rank has been held for plan.rankOrder in its phase.
 	hasBegunPhase bool
 	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.

@@ -92,6 +92,9 @@ type Progress struct {
 	OpenItems  []OpenItem
 	Limits     []string
 
+	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
+	HasJudgedStorage, HasStorageFailure bool
+
 	LacksGraph, IsSampling, IsSearchAborted bool
 	ItemCount, ClassCount, RefutationCount  int
 	Work                                    explore.Work
@@ -138,7 +141,8 @@ func (p *Progress) refillQueue(runBudget int64) {
 	// A job that cannot pass has its verdict without one preemption. So has one whose schedules without any exceed twice
 	// the budget, since those with one are far more.
 	bound := p.Search.GetBound()
-	hasVerdict := bound.PreemptionCount >= 1 || len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
+	hasVerdict := bound.PreemptionCount >= 1 || p.HasStorageFailure ||
+		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
 		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
 	if hasVerdict && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.IsSampling = true
