@@ -69,7 +69,8 @@ type Step struct {
 	Path string
 	// StartTime and EndTime are those of the entry and the return, since the program's start.
 	StartTime, EndTime time.Duration
-	HasSucceeded       bool
+	// HasSucceeded is false after an error, and after a write of 0 bytes, which changes nothing either.
+	HasSucceeded bool
 	// OutputLength is the number of bytes that a mark has printed.
 	OutputLength int64
 	// HasPeers is whether a task other than the caller's ancestor processes existed. IsAwaited is whether none did, and

@@ -23,6 +23,13 @@ type Preimage struct {
 	CopyPath string
 }
 
+// InheritedFile is the initial state of a descriptor that the program inherits.
+type InheritedFile struct {
+	Path   string
+	Flags  int
+	Offset int64
+}
+
 // Journal is the undo log of the baseline, from which a rerun gets the initial files.
 type Journal struct {
 	// RootCopies is indexed like Directories.Roots. Preimages holds the other paths, in the order of their first change.
@@ -32,6 +39,8 @@ type Journal struct {
 	ChangedDirectories map[string]bool
 	// UnwritablePaths holds the paths at which such an attempt fails outside the sandbox too.
 	UnwritablePaths map[string]bool
+	// InheritedFiles is indexed by a descriptor. It holds the files and directories that are read-only or in a root.
+	InheritedFiles map[int]InheritedFile
 	// JournalError, unless empty, says why the journal is incomplete.
 	JournalError string
 }

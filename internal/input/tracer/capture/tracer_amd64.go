@@ -90,9 +90,16 @@ func (t *tracer) prepareFiles(directory string) error {
 		for _, root := range t.Roots {
 			t.summary.RootCopies = append(t.summary.RootCopies, t.journal.copyPath(root))
 		}
+		t.summary.InheritedFiles = map[int]InheritedFile{}
+		if err := visitInheritedDescriptors(t.saveDescriptor); err != nil {
+			return err
+		}
 	} else {
 		t.holder = holder{Rerun: t.Rerun, matcher: newMatcher(t.Rerun.Baseline)}
 		if err := restorePreimages(t.Rerun.Preimages); err != nil {
+			return err
+		}
+		if err := visitInheritedDescriptors(t.Rerun.replaceDescriptor); err != nil {
 			return err
 		}
 	}
@@ -309,7 +316,8 @@ func (t *tracer) finishCall(current *task) {
 		t.activeCall = nil
 	}
 	if c.step.Op != 0 {
-		c.step.StartTime, c.step.EndTime, c.step.HasSucceeded = c.entryTime, time.Since(t.startTime), result >= 0
+		c.step.StartTime, c.step.EndTime = c.entryTime, time.Since(t.startTime)
+		c.step.HasSucceeded = result > 0 || result == 0 && c.step.Op != trace.Write
 		if c.step.Op == trace.Mark {
 			c.step.OutputLength = max(result, 0)
 			if current.outputLength += c.step.OutputLength; t.Rerun != nil {
