@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -20,8 +21,8 @@ import (
 const (
 	// launcherArgument is the counterpart of TracerArgument for the process that executes the program.
 	launcherArgument = "crashcut-capture-launch"
-	// attachmentDescriptor is a pipe in the launcher with further variables. It ends when the tracer has attached.
-	attachmentDescriptor = 3
+	// attachmentVariable has the descriptor of a pipe with further variables. It ends when the tracer has attached.
+	attachmentVariable = "CRASHCUT_ATTACHMENT"
 )
 
 // init takes over a tracer or a launcher, in test binaries too.
@@ -57,7 +58,13 @@ func startLauncher(request Request, directory string) (int, error) {
 	defer reader.Close()
 	defer writer.Close()
 	arguments := []string{sandbox.OwnProgramPath, launcherArgument, directory}
-	id, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{Files: []uintptr{0, 1, 2, reader.Fd()}})
+	// The pipe keeps its number, so it replaces no descriptor that the program inherits.
+	if _, err := unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err != nil {
+		return 0, err
+	}
+	id, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{
+		Files: []uintptr{0, 1, 2}, Env: []string{fmt.Sprintf("%s=%d", attachmentVariable, reader.Fd())},
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -93,7 +100,11 @@ func installLibrary(request Request) ([]string, error) {
 
 // executeProgram is the body of the launcher. The program then stops at each call of listCallTypes.
 func executeProgram(request Request) error {
-	attachment := os.NewFile(attachmentDescriptor, "attachment")
+	descriptor, err := strconv.Atoi(os.Getenv(attachmentVariable))
+	if err != nil {
+		return err
+	}
+	attachment := os.NewFile(uintptr(descriptor), "attachment")
 	variables, err := io.ReadAll(attachment)
 	program := exec.Cmd{Env: append(request.Environment, strings.Split(string(variables), "\x00")...)}
 	if err := errors.Join(err, attachment.Close(), os.Chdir(request.WorkingDirectory)); err != nil {

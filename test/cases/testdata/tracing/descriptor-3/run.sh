@@ -1,6 +1,5 @@
 #!/bin/bash
 # A traced program must inherit descriptor 3, as it does any other.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && printf '#!/bin/sh\n' >check.sh && chmod +x check.sh || exit 2
