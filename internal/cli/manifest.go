@@ -95,15 +95,20 @@ func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove --batch NAME ENTRY...",
 		Short: "Remove inputs from a batch",
-		Long: "Remove inputs from one of your batches. An ENTRY is a job ID, or an input's absolute path or path below --root.\n" +
+		Long: "Remove inputs from one of your batches. An ENTRY is a job ID, or an input's path, below --root if submit had that.\n" +
 			"Its job keeps running, and stays readable by its ID.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if batch == "" {
 				return errors.New("no batch is selected: pass --batch NAME")
 			}
+			workingDirectory, err := filepath.Abs(".")
+			if err != nil {
+				return err
+			}
+			request := api.RemoveRequest{Batch: batch, Selectors: arguments, WorkingDirectory: workingDirectory}
 			return runWithCluster(command, reportFlags{}, func(cluster *connection, _ *reporter) error {
-				return cluster.RemoveEntries(command.Context(), batch, arguments)
+				return cluster.RemoveEntries(command.Context(), request)
 			})
 		},
 	}

@@ -57,9 +57,11 @@ type Entry struct {
 
 // RemoveRequest removes the entries of the caller's Batch whose Path or job ID is in Selectors.
 type RemoveRequest struct {
-	Batch      string   `json:"batch"`
-	Selectors  []string `json:"selectors"`
-	RequestKey string   `json:"request_key"`
+	Batch     string   `json:"batch"`
+	Selectors []string `json:"selectors"`
+	// WorkingDirectory resolves a selector that is neither a job ID nor the Path of an entry.
+	WorkingDirectory string `json:"working_directory"`
+	RequestKey       string `json:"request_key"`
 }
 
 // Removed is the Job.ReplacedBy of a job whose entry has no job any more.

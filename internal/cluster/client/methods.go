@@ -46,9 +46,10 @@ func (c *Client) SubmitManifest(
 	return response.Results, err
 }
 
-// RemoveEntries removes the entries of batch whose path or job ID is in selectors.
-func (c *Client) RemoveEntries(ctx context.Context, batch string, selectors []string) error {
-	_, err := callMethod(ctx, c, api.Remove, api.RemoveRequest{Batch: batch, Selectors: selectors, RequestKey: rand.Text()}, 0)
+// RemoveEntries removes entries from a batch. It sets request.RequestKey.
+func (c *Client) RemoveEntries(ctx context.Context, request api.RemoveRequest) error {
+	request.RequestKey = rand.Text()
+	_, err := callMethod(ctx, c, api.Remove, request, 0)
 	return err
 }
 

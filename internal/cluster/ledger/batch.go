@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -113,11 +114,15 @@ func (l *Ledger) removeEntries(removal Removal) Effect {
 		}
 	}
 	for _, selector := range request.Selectors {
-		if selector == "" || keysBySelector[selector] == nil {
+		keys := keysBySelector[selector]
+		if keys == nil && !path.IsAbs(selector) {
+			keys = keysBySelector[path.Join(request.WorkingDirectory, selector)]
+		}
+		if selector == "" || keys == nil {
 			return Effect{Error: api.NewError(api.NotFound,
 				"batch %q has no entry with the path or current job ID %.200q", request.Batch, selector)}
 		}
-		for _, key := range keysBySelector[selector] {
+		for _, key := range keys {
 			removed[key] = entry{}
 		}
 	}
