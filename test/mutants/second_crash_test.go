@@ -38,9 +38,20 @@ func TestMissingSyncOfLargeRestartIsFound(t *testing.T) {
 	requireOneFinding(t, writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_one_sector"), "4096", "32 << 20", 1)))
 }
 
+// The check enumerates the sectors that only a second crash can lose.
 func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
 	t.Parallel()
-	path := writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_middle_step"), "IS_SYNCED = False", "IS_SYNCED = True", 1))
+	path := writeWorkload(t, `def run(io, rank):
+    io.mkdir("/a")
+
+def restart(io):
+    if not io.exists("/cache"):
+        io.write(io.create("/cache"), 0, io.pattern("cache", 6 * 4096))
+
+def check(io):
+    if len(sorted(io.read_file("/cache").elems())) > 6 * 4096:
+        fail("the cache is too long")
+`)
 	result := runCheck(t, exitUnknown, "--run-budget", "16", path)[0]
 	if !slices.ContainsFunc(result.Unexplorable, func(entry report.Unexplorable) bool {
 		return strings.HasPrefix(entry.Reason, "after a second crash")
@@ -48,6 +59,8 @@ func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
 		t.Errorf("the unexplorable states are %+v, expected some for the search of restart", result.Unexplorable)
 	}
 	runCheck(t, exitPassed, path)
+	synced := strings.Replace(readRestartCase(t, "second_crash_middle_step"), "IS_SYNCED = False", "IS_SYNCED = True", 1)
+	runCheck(t, exitPassed, writeWorkload(t, synced))
 }
 
 func TestNonterminatingRecoverIsUnknown(t *testing.T) {
