@@ -17,4 +17,4 @@ The test of a checker's own kills also showed that a child killed during its sea
 
 Cost: a second stop for each observed call.
 
-Tests: `internal/explicit/checker/fault_amd64_test.go`.
+Tests: `internal/checker/fault_amd64_test.go`.

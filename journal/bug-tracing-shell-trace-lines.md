@@ -6,4 +6,4 @@
 - **Fix:** the lines of `set -x` do not count.
 - **Still open:** a failure right after the search. Its calls are those of `command -v tool || exit 1`, which must give no finding
   (`TestSearchForAnOptionalProgramKeepsTheFinding`).
-- **Test:** the `set -x` program in internal/explicit/checker/conditions_amd64_test.go.
+- **Test:** the `set -x` program in internal/checker/conditions_amd64_test.go.

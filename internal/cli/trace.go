@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/base/heap"
-	"lakemoor.example/crashcut/internal/explicit/checker"
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/tracer"
 	"lakemoor.example/crashcut/internal/job/protocol"

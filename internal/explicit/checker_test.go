@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/explicit/checker"
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
 	"lakemoor.example/crashcut/internal/model/persistence"

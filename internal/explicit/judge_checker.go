@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"

@@ -23,7 +23,7 @@ const (
 var layers = []string{
 	"base/", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/", "input/script", "input/suite", "result/finding",
 	"class/", "contract/",
-	"job/protocol", "count/", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
+	"job/protocol", "count/", "checker", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
 }
 
 var (

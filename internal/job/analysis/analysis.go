@@ -12,9 +12,9 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
-	"lakemoor.example/crashcut/internal/explicit/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
 )

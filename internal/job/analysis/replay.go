@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/class/fileview"
-	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/checker/observer"
 )
 
 // varyManyFiles simulates a checker that has the status of 100 files, and fails if damagedPath is the newest.

@@ -19,7 +19,7 @@ import (
 	"syscall"
 	"time"
 
-	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"

@@ -5,7 +5,7 @@ import (
 	"os"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )

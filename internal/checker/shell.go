@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/checker/observer"
 )
 
 // shellScript replaces the observer on other architectures. It runs the checker once per input line and prints its exit

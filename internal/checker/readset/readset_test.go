@@ -16,8 +16,8 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/count/statespace"
-	"lakemoor.example/crashcut/internal/explicit/checker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
 	"lakemoor.example/crashcut/internal/model/image"

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/explicit/observer"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 )
