@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -13,6 +14,10 @@ import (
 
 // MaximumMessageSize limits one message, in bytes.
 const MaximumMessageSize = 1<<30 + 1<<20
+
+// ErrConnectionLost is wrapped by the error of an Exchange in which a server did not answer, as during its restart.
+// The response to each such request is nil, and the request may have been executed. The next Exchange reconnects.
+var ErrConnectionLost = fmt.Errorf("the connection is lost: %w", syscall.ECONNRESET)
 
 // Handler is a server: it maps a request to its response. An error stops the server. It may retain request.
 type Handler func(request []byte) (response []byte, err error)
