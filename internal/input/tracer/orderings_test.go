@@ -195,3 +195,13 @@ func TestChangeOnOneServerIsOvertakenWithoutAWait(t *testing.T) {
 		}
 	}
 }
+
+// A rerun has another network namespace, so the first job is late only in the baseline.
+func TestHoldDoesNotDependOnHowLateItsCallWasInTheBaseline(t *testing.T) {
+	t.Parallel()
+	script := `(if [ "$(readlink /proc/self/ns/net)" = "$0" ]; then sleep 0.9; fi; mkdir a/x) & sleep 1; mkdir b/y; wait`
+	options := prepareOptions(t, "", "sh", "-c", script, requireValue(os.Readlink("/proc/self/ns/net")))
+	if pairs := listOrderedPairs(recordExecutions(t, options)); len(pairs) > 0 {
+		t.Errorf("the ordered pairs are %q, expected none", pairs)
+	}
+}

@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -21,12 +20,15 @@ type holder struct {
 	// heldCall is nil, or the call of result.
 	heldCall *call
 	result   Hold
-	// timer is nil until the hold is first tested after its start or an overtaking call. It expires after duration.
-	timer    *holdTimer
-	duration time.Duration
-	// idleTime is the sum of the holds of idleTask since the last step of another task.
-	idleTask string
-	idleTime time.Duration
+	clock    holdClock
+	// endTime is the time of clock at which the hold expires. It is valid if hasEndTime, which each matched call clears.
+	endTime    time.Duration
+	hasEndTime bool
+	// stepTimes holds the time of clock at the latest step of each task of the baseline.
+	stepTimes map[string]time.Duration
+	// lastTask has made all steps since the time switchTime of clock.
+	lastTask   string
+	switchTime time.Duration
 }
 
 // admitCall reports whether c may execute now. Otherwise c becomes h.heldCall.
@@ -40,10 +42,12 @@ func (h *holder) admitCall(c *call) bool {
 	if index == trace.None {
 		return true // A loop of such calls must not extend a hold forever.
 	}
-	if task := h.baseline[index].Task; task != h.idleTask {
-		h.idleTask, h.idleTime = task, 0
+	task := h.baseline[index].Task
+	if task != h.lastTask {
+		h.lastTask, h.switchTime = task, h.clock.time
 	}
-	if h.timer = nil; h.heldCall != nil {
+	h.stepTimes[task], h.hasEndTime = h.clock.time, false
+	if h.heldCall != nil {
 		h.result.OvertakeCount++
 		c.isOvertaking = true
 	} else if _, isPlanned := slices.BinarySearch(h.StepIndexes, index); isPlanned {
@@ -52,26 +56,33 @@ func (h *holder) admitCall(c *call) bool {
 	return h.heldCall != c
 }
 
-// hasExpired reports whether the other tasks have had enough time to overtake h.heldCall. The consecutive holds of one
-// task share the wait for a distant step, so their sum is linear in the duration of the baseline.
+// hasExpired reports whether the other tasks have had enough time to overtake h.heldCall.
 func (h *holder) hasExpired(tasks map[int]*task) bool {
 	for _, other := range tasks {
 		if other.pendingCall != nil && other.pendingCall.isOvertaking {
 			return false
 		}
 	}
-	if h.timer == nil {
-		h.timer, h.duration = startHoldTimer(tasks), 0
-		longestGap, adjacentGap, hasRemainingSteps := h.measureGaps(h.result.StepIndex)
-		if hasRemainingSteps && (h.OvertakeLimit == 0 || h.result.OvertakeCount < h.OvertakeLimit) {
-			h.duration = h.HoldTime + max(gapFactor*adjacentGap, gapFactor*longestGap-h.idleTime)
-		}
+	if !h.hasEndTime {
+		h.endTime, h.hasEndTime = h.computeEndTime(), true
+		h.clock.startTick(tasks)
 	}
-	if !h.timer.hasElapsed(h.duration, tasks) {
-		return false
+	h.clock.advanceTime(tasks, h.heldCall.task)
+	return h.clock.time >= h.endTime
+}
+
+// computeEndTime returns h.endTime. Holds share the wait for a distant step, so their sum is linear in the duration of
+// the baseline.
+func (h *holder) computeEndTime() time.Duration {
+	gaps, endTime := h.measureGaps(h.result.StepIndex), h.clock.time
+	if len(gaps) == 0 || h.OvertakeLimit > 0 && h.result.OvertakeCount >= h.OvertakeLimit {
+		return endTime
 	}
-	h.idleTask, h.idleTime = h.baseline[h.result.StepIndex].Task, h.idleTime+h.duration
-	return true
+	for task, gap := range gaps {
+		endTime = max(endTime, h.clock.time+gapFactor*gap.adjacent, h.switchTime+gapFactor*gap.next,
+			h.stepTimes[task]+gapFactor*gap.own)
+	}
+	return endTime + h.HoldTime
 }
 
 // updateHold queues the held call if its test is complete. isIdle is whether no task has a pending event.
@@ -89,42 +100,4 @@ func (t *tracer) updateHold(isIdle bool) {
 		t.summary.Holds = append(t.summary.Holds, h.result)
 	}
 	t.queuedCalls, h.heldCall = append(t.queuedCalls, h.heldCall), nil
-}
-
-// holdTimer measures wall time less the waits for a core, so that load does not shorten a hold.
-type holdTimer struct {
-	startTime time.Time
-	// initialDelays is indexed by a task ID. endedDelay is the sum of the waits of the tasks that have ended since.
-	initialDelays map[int]time.Duration
-	endedDelay    time.Duration
-}
-
-func startHoldTimer(tasks map[int]*task) *holdTimer {
-	timer := &holdTimer{startTime: time.Now(), initialDelays: map[int]time.Duration{}}
-	timer.initialDelays[os.Getpid()] = timer.measureDelay(os.Getpid())
-	for taskID := range tasks {
-		timer.initialDelays[taskID] = timer.measureDelay(taskID)
-	}
-	return timer
-}
-
-func (h *holdTimer) measureDelay(taskID int) time.Duration {
-	delay, _ := readSchedulerStatistics(taskID)
-	return max(delay-h.initialDelays[taskID], 0)
-}
-
-func (h *holdTimer) hasElapsed(duration time.Duration, tasks map[int]*task) bool {
-	// The waits of concurrent tasks overlap, so their sum can grow as fast as the wall time.
-	const maxExtensionFactor = 20
-	elapsed := time.Since(h.startTime)
-	if elapsed < duration || elapsed >= maxExtensionFactor*duration {
-		return elapsed >= duration
-	}
-	elapsed -= h.endedDelay + h.measureDelay(os.Getpid())
-	for taskID := range tasks {
-		if elapsed-h.measureDelay(taskID) < duration {
-			return false
-		}
-	}
-	return true
 }

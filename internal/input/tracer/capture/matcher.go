@@ -29,6 +29,8 @@ type matcher struct {
 	hasPath map[string]bool
 	// outputEnds holds, for each step, the number of bytes that its task has then printed.
 	outputEnds []int64
+	// previousEndTimes holds, for each step, the EndTime of the previous one of its task, or 0.
+	previousEndTimes []time.Duration
 }
 
 func newMatcher(baseline []Step) *matcher {
@@ -36,8 +38,9 @@ func newMatcher(baseline []Step) *matcher {
 		baseline: baseline, isMatched: make([]bool, len(baseline)),
 		queues: map[stepKey][]int{}, taskQueues: map[string][]int{}, hasPath: map[string]bool{},
 	}
-	outputLengths := map[string]int64{}
+	outputLengths, endTimes := map[string]int64{}, map[string]time.Duration{}
 	for index, step := range baseline {
+		m.previousEndTimes, endTimes[step.Task] = append(m.previousEndTimes, endTimes[step.Task]), step.EndTime
 		outputLengths[step.Task] += step.OutputLength
 		m.outputEnds = append(m.outputEnds, outputLengths[step.Task])
 		m.taskQueues[step.Task], m.hasPath[step.Path] = append(m.taskQueues[step.Task], index), true
@@ -82,10 +85,17 @@ func (m *matcher) matchOutput(task string, outputLength int64) int {
 	return trace.None
 }
 
-// measureGaps describes the unmatched steps of other tasks after baseline[heldIndex]. adjacentGap is the longest time
-// until one that precedes the next change of the held task. longestGap is that until the next step of a task.
-// hasRemainingSteps is false if the other tasks have made all their steps.
-func (m *matcher) measureGaps(heldIndex int) (longestGap, adjacentGap time.Duration, hasRemainingSteps bool) {
+// taskGaps holds the times in the baseline until the unmatched steps of one task that follow a held call.
+type taskGaps struct {
+	// next and adjacent start at the held call. They end at the first of those steps, and at the last one before the next
+	// change of the held task.
+	next, adjacent time.Duration
+	// own ends with next, but starts at the previous step of the task, so it does not depend on how late the held call was.
+	own time.Duration
+}
+
+// measureGaps returns an entry for each task with unmatched steps, other than that of baseline[heldIndex].
+func (m *matcher) measureGaps(heldIndex int) map[string]taskGaps {
 	held, ownNextIndex := m.baseline[heldIndex], len(m.baseline)
 	for _, index := range m.taskQueues[held.Task] {
 		if index > heldIndex && m.baseline[index].Op != trace.Mark {
@@ -93,25 +103,28 @@ func (m *matcher) measureGaps(heldIndex int) (longestGap, adjacentGap time.Durat
 			break
 		}
 	}
+	gapsByTask := map[string]taskGaps{}
 	for task, queue := range m.taskQueues {
-		m.taskQueues[task] = m.trimQueue(queue)
-		if task == held.Task {
+		queue = m.trimQueue(queue)
+		m.taskQueues[task] = queue
+		if task == held.Task || len(queue) == 0 {
 			continue
 		}
-		isNext := true
-		for _, index := range m.taskQueues[task] {
-			if hasRemainingSteps = true; m.isMatched[index] || index < heldIndex {
+		var gaps taskGaps
+		for _, index := range queue {
+			if m.isMatched[index] || index < heldIndex {
 				continue
 			}
 			gap := m.baseline[index].EndTime - held.StartTime
-			if isNext {
-				longestGap, isNext = max(longestGap, gap), false
+			if gaps.next == 0 {
+				gaps.next, gaps.own = gap, m.baseline[index].EndTime-m.previousEndTimes[queue[0]]
 			}
 			if index > ownNextIndex {
 				break
 			}
-			adjacentGap = max(adjacentGap, gap)
+			gaps.adjacent = gap
 		}
+		gapsByTask[task] = gaps
 	}
-	return longestGap, adjacentGap, hasRemainingSteps
+	return gapsByTask
 }

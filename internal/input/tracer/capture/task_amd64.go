@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +29,8 @@ type task struct {
 	process    *process
 	childCount int
 	hasStopped bool
+	// isSuspended is whether a signal such as SIGSTOP has stopped the task.
+	isSuspended bool
 	// outputLength counts the bytes that the task has printed.
 	outputLength int64
 	// nextProgram is the program of the task's latest execve.
@@ -56,11 +57,10 @@ func readTaskFile(taskID int, name string) string {
 	return string(content)
 }
 
-// readSchedulerStatistics returns zeros if the task has ended or the kernel has no schedstat.
-func readSchedulerStatistics(taskID int) (runQueueDelay time.Duration, timesliceCount int64) {
-	var runTime int64
-	_, _ = fmt.Sscan(readTaskFile(taskID, "schedstat"), &runTime, &runQueueDelay, &timesliceCount)
-	return runQueueDelay, timesliceCount
+// readTimesliceCount returns 0 if the task has ended or the kernel has no schedstat.
+func readTimesliceCount(taskID int) (count int64) {
+	_, _ = fmt.Sscan(readTaskFile(taskID, "schedstat"), new(int64), new(int64), &count)
+	return count
 }
 
 func (t *task) readState() taskState {
@@ -107,8 +107,7 @@ func (t *tracer) sampleOtherTasks(caller *task) taskState {
 			if state = min(state, other.readState()); state == runnableState {
 				return state
 			}
-			_, timesliceCount := readSchedulerStatistics(other.id)
-			timesliceCounts[index] += timesliceCount
+			timesliceCounts[index] += readTimesliceCount(other.id)
 		}
 	}
 	if timesliceCounts[0] != timesliceCounts[1] {

@@ -21,7 +21,7 @@ import (
 
 const (
 	// pollPeriod separates two tests of a hold.
-	pollPeriod = 300 * time.Microsecond
+	pollPeriod = time.Millisecond
 	// x32CallBit selects a second table of system calls.
 	x32CallBit = 0x40000000
 )
@@ -95,7 +95,7 @@ func (t *tracer) prepareFiles(directory string) error {
 			return err
 		}
 	} else {
-		t.holder = holder{Rerun: t.Rerun, matcher: newMatcher(t.Rerun.Baseline)}
+		t.holder = holder{Rerun: t.Rerun, matcher: newMatcher(t.Rerun.Baseline), stepTimes: map[string]time.Duration{}}
 		if err := restorePreimages(t.Rerun.Preimages); err != nil {
 			return err
 		}
@@ -169,6 +169,7 @@ func (t *tracer) getTask(id int) *task {
 func resumeTask(current *task) { _ = ptrace.ContinueTask(current.id, 0) }
 
 func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
+	current.isSuspended = false
 	switch cause := int(status >> 16); {
 	case !status.Stopped():
 		t.removeTask(current)
@@ -191,6 +192,7 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 	case cause == unix.PTRACE_EVENT_SECCOMP:
 		t.beginCall(current)
 	case cause == unix.PTRACE_EVENT_STOP && status.StopSignal() != unix.SIGTRAP:
+		current.isSuspended = true
 		_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_LISTEN, uintptr(current.id), 0, 0, 0, 0)
 	case cause == unix.PTRACE_EVENT_STOP:
 		resumeTask(current)
@@ -224,9 +226,6 @@ func (t *tracer) addChild(parent *task, childID int) {
 
 // handleExit adopts a child whose event the kill of current has suppressed, and which would otherwise stay stopped.
 func (t *tracer) handleExit(current *task) {
-	if timer := t.holder.timer; timer != nil {
-		timer.endedDelay += timer.measureDelay(current.id)
-	}
 	for text := range strings.FieldsSeq(readTaskFile(current.id, "children")) {
 		childID, _ := strconv.Atoi(text) // The kernel has formatted it.
 		if child := t.tasks[childID]; child == nil || child.process == nil {
