@@ -42,6 +42,7 @@ func loadJob(ctx context.Context, command *cobra.Command, arguments []string, ra
 	}
 	if len(program) > 0 {
 		job.Run = func(rank record.Rank) error { return record.RunProgram(ctx, rank, program, os.Stderr) }
+		job.RunNextJob = workload.ObserveFiles
 	}
 	if command.Flags().Changed("ranks") {
 		job.RankCount = rankCount

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 // maximumSeedCount bounds --seeds.
@@ -138,6 +140,8 @@ func printSkippedFiles(command *cobra.Command, arguments []string) {
 	}
 }
 
+const faultsUsage = "add an execution per fault of a `LIST` of server-restart, io-error and rank-kill, or none"
+
 // optionFlags are the flags for job.Options.
 type optionFlags struct{ job.Options }
 
@@ -146,6 +150,7 @@ func (f *optionFlags) addFlags(command *cobra.Command) {
 	addChoiceFlag(command, &f.Engine, "engine", []string{analysis.ClassEngine, analysis.ExplicitEngine}, "`ENGINE`: %s (default: classes)")
 	flags.StringVar(&f.Contract, "contract", "", "a `CONTRACT` of the target; stripefs has commit (its default), close, strict and causal")
 	_ = command.RegisterFlagCompletionFunc("contract", completeContracts) // It fails only for a missing flag.
+	flags.StringVar(&f.Faults, "faults", "", faultsUsage+" (default: all in a suite, otherwise none)")
 	f.addBudgetFlags(command)
 	flags.BoolVar(&f.SkipFixTests, "skip-fix-tests", false, "print untested fixes instead of evaluating the changed workloads")
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")
@@ -161,6 +166,10 @@ func (f *optionFlags) addBudgetFlags(command *cobra.Command) {
 func (f *optionFlags) validateFlags() error {
 	if min(f.RunBudget, f.TallyBudget, f.StateBudget) < 0 {
 		return errors.New("--run-budget, --tally-budget and --state-budget must not be negative")
+	}
+	kinds, err := recorder.ParseKinds(f.Faults)
+	if f.Faults = cmp.Or(strings.Join(kinds, ","), f.Faults); err != nil {
+		return fmt.Errorf("--faults: %w", err)
 	}
 	return nil
 }

@@ -198,7 +198,9 @@ func (r *reporter) writeWitnesses(ctx context.Context, blobs web.Blobs, jobs []a
 func (r *reporter) writeWitness(ctx context.Context, blobs web.Blobs, current api.Job, finding report.Finding) error {
 	path, spec := r.getWitnessPath(current.Report, finding), current.Spec
 	if finding.Workload != nil {
-		spec.Trace, spec.Options.Suite = finding.Workload.Trace, ""
+		spec.Trace, spec.Options.Suite, spec.Options.Faults = finding.Workload.Trace, "", ""
+	}
+	if finding.IsOfSuite() {
 		scriptPath := strings.TrimSuffix(path, witness.Extension) + input.WorkloadExtension
 		if err := replaceOutputFile(scriptPath, []byte(finding.Workload.Script)); err != nil {
 			return err

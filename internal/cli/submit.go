@@ -167,7 +167,7 @@ func (s *sourceSubmitter) prepareJob(ctx context.Context, source input.Source) (
 	if err == nil && s.manifest != nil {
 		submission.Entry = s.manifest.newEntry(source, nil)
 		if source.IsTrace() {
-			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract)
+			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract+prepared.Spec.Options.Faults)
 		}
 	}
 	return submit.Job{

@@ -20,6 +20,7 @@ func (p Preparer) GetContract(ctx context.Context) string {
 // the file, so an invalid input has the same result as its correction.
 func (p Preparer) HashFlagSettings(source Source, contract string) digest.Hash {
 	metadataModel, storageModel := cmp.Or(p.Disks.MetadataModel, p.Disks.Model), cmp.Or(p.Disks.StorageModel, p.Disks.Model)
+	contract += p.Options.Faults
 	switch {
 	case source.Suite != "":
 		return hashSettings(metadataModel, storageModel, contract) // A suite varies the models that are not set.

@@ -57,6 +57,8 @@ type Options struct {
 	// SuiteMetadataModel and SuiteStorageModel, unless empty, replace the models that the suite varies.
 	SuiteMetadataModel string `json:"suite_metadata_model,omitempty"`
 	SuiteStorageModel  string `json:"suite_storage_model,omitempty"`
+	// Faults is the value of --faults.
+	Faults string `json:"faults,omitempty"`
 	// RunBudget limits the runs of one task in the class engine.
 	RunBudget int64 `json:"run_budget,omitempty"`
 	// TallyBudget limits the work that splits the total into passed and failed.

@@ -21,6 +21,8 @@ type traceBuilder struct {
 	payloads          payloadPool
 	// finders is indexed by server.
 	finders []trace.SliceFinder
+	// serverEventCounts, unless nil, counts the events of each server after the setup.
+	serverEventCounts []int
 }
 
 func (b *traceBuilder) getSiteIndex(site Site) int32 {
@@ -48,6 +50,9 @@ func (b *traceBuilder) appendEvent(list *[]trace.Event, event *trace.Event) {
 	if b.isDryRun && !b.isSetup {
 		b.droppedEventCount++
 		return
+	}
+	if !b.isSetup && int(event.Process) < len(b.serverEventCounts) {
+		b.serverEventCounts[event.Process]++
 	}
 	if len(*list) == cap(*list) {
 		*list = append(make([]trace.Event, 0, 2*len(*list)+64), *list...)

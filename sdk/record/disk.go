@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"go/token"
 	"runtime"
 	"slices"
@@ -34,6 +35,8 @@ type tracedDisk struct {
 	logEvent    func(diskEvent)
 	// retainPayload, unless nil, replaces bytes.Clone for the data of a write.
 	retainPayload func(data []byte) []byte
+	// injectError, unless nil, precedes each call.
+	injectError errorInjector
 }
 
 // immutableWriter is an in-memory disk that can share the payloads of a trace.
@@ -57,15 +60,16 @@ func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 			return err
 		}
 	}
+	injectedErr := d.injectWriteError(&event, &call)
 	if err := call(); err != nil {
-		return err
+		return cmp.Or(injectedErr, err)
 	}
 	event.Site = getSite(callers[0])
 	for skip := 3; isDiskWrapper(event.Site.Function); skip++ {
 		event.Site = GetCallerSite(skip)
 	}
 	d.logEvent(event)
-	return nil
+	return injectedErr
 }
 
 // isDiskWrapper reports whether function is an exported method of disk.Observed, or of a type whose name

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	faults "lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -53,6 +54,9 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 		return nil, fmt.Errorf("the number of executions is %d, expected 1 to %d", limit, trace.MaxExecutionCount)
 	}
 	job.startServers = startServers
+	if search := faults.GetSearch(ctx); search != nil {
+		return nil, searchFaults(ctx, job, search)
+	}
 	job.applyStage(ctx, limit)
 	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
 	if errors.Is(err, errSizeLimit) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -14,10 +15,21 @@ type gather struct {
 	// messages holds what each rank has sent to rank 0.
 	messages     []int32
 	arrivalCount int
+	// arrivals is empty in an untraced job.
+	arrivals []*tracedRank
+	// err is set if a fault has aborted the call.
+	err error
 }
 
 func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	r := t.recorder
+	if err := t.interceptSends(nil); err != nil {
+		return nil, err
+	}
+	if r.isGatherBroken(name) {
+		r.abortGather()
+		return nil, errRankEnded
+	}
 	if r.gather == nil {
 		r.gather = &gather{name: name, firstRank: t, values: make([][]byte, len(r.ranks)), messages: make([]int32, len(r.ranks))}
 	}
@@ -31,14 +43,17 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	if t.index > 0 {
 		current.messages[t.index] = r.addSend(t.process, t.getCurrentCall())
 	}
-	if current.arrivalCount++; r.stepper != nil {
-		r.stepper.enterBarrier(t, current.arrivalCount == len(r.ranks))
+	if current.arrivals = append(current.arrivals, t); r.stepper != nil {
+		r.stepper.enterBarrier(t, len(current.arrivals) == len(r.ranks))
 	}
-	if current.arrivalCount == len(r.ranks) {
+	if len(current.arrivals) == len(r.ranks) {
 		r.gather = nil
 		r.clock.scheduleDelivery(len(value), func() error { return r.releaseRanks(current) })
 	}
-	return current.values, t.suspendExecution()
+	if err := t.suspendExecution(); err != nil || current.err != nil {
+		return nil, cmp.Or(err, current.err)
+	}
+	return current.values, nil
 }
 
 func (r *recorder) releaseRanks(finished *gather) error {

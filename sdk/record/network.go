@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,8 +23,9 @@ type origin struct {
 // activeTask is the recorder's record of a serverTask.
 type activeTask struct {
 	origin
-	// sendResponse is nil for a timer.
-	sendResponse func([]byte)
+	server int
+	// sendResponse is nil for a timer. It passes on a response, or else the error of the connection.
+	sendResponse func([]byte, error)
 	// resumeCount counts the exchanges and syncs that the task has waited for.
 	resumeCount int
 }
@@ -37,6 +39,8 @@ type exchange struct {
 	messages     []int32
 	responses    [][]byte
 	pendingCount int
+	// err is set if a server has restarted instead of responding.
+	err error
 	// resumeSender is called after the last response.
 	resumeSender func() error
 }
@@ -69,19 +73,25 @@ func (r *recorder) deliverRequests(e *exchange, start, end int) {
 
 func (r *recorder) handleRequest(e *exchange, index int) error {
 	request := e.requests[index]
+	if err := r.restartIfDue(request.Server, e.call); err != nil {
+		return err
+	}
 	r.addReceive(int32(request.Server), e.call, e.messages[index])
-	sendResponse := func(response []byte) {
+	sendResponse := func(response []byte, connectionErr error) {
 		message := r.addSend(int32(request.Server), e.call)
 		r.clock.scheduleDelivery(len(response), func() error {
+			if err := r.restartIfDue(int(e.sender), e.call); err != nil {
+				return err
+			}
 			r.addReceive(e.sender, e.call, message)
-			e.responses[index] = response
+			e.responses[index], e.err = response, cmp.Or(e.err, connectionErr)
 			if e.pendingCount--; e.pendingCount > 0 {
 				return nil
 			}
 			return e.resumeSender()
 		})
 	}
-	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: e.origin, sendResponse: sendResponse})}
+	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: e.origin, server: request.Server, sendResponse: sendResponse})}
 	input.Messages, input.pieces = [][]byte{request.Message}, request.Pieces
 	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
 		return err
@@ -90,8 +100,11 @@ func (r *recorder) handleRequest(e *exchange, index int) error {
 }
 
 // resumeTask ends an exchange or a sync of the task with the given ID.
-func (r *recorder) resumeTask(server, id int, responses [][]byte) error {
-	err := r.runStep(server, stepInput{Kind: resumeStep, Task: id, Messages: responses})
+func (r *recorder) resumeTask(server, id int, responses [][]byte, connectionErr error) error {
+	if _, isActive := r.tasks[id]; !isActive { // Its server has restarted.
+		return nil
+	}
+	err := r.runStep(server, stepInput{Kind: resumeStep, Task: id, Messages: responses, connectionErr: connectionErr})
 	task := r.tasks[id]
 	if err != nil || task.segment == nil { // The task has ended, or is background work.
 		return err
@@ -114,11 +127,21 @@ func (r *recorder) addTask(task activeTask) int {
 func (r *recorder) runStep(server int, input stepInput) error {
 	input.Now = r.clock.now
 	output, err := r.endpoints[server].runStep(input, &r.stepBuffer)
+	var serverErr error
+	if r.isAfterFault() {
+		serverErr, err = err, nil
+	}
 	for index := 0; err == nil && index < len(output.Actions); index++ {
+		if isInterrupted, err := r.interruptAction(server, &output.Actions[index]); isInterrupted {
+			return err
+		}
 		err = r.applyAction(server, &output.Actions[index])
 	}
 	if err != nil {
 		return fmt.Errorf("server %s: %w", r.endpoints[server].Name, err)
+	}
+	if serverErr != nil {
+		return r.handleServerError(server, serverErr)
 	}
 	r.isWaiting[server] = output.IsWaiting
 	return r.checkLimits()
@@ -167,7 +190,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		r.addEventsAfterSyncs(int32(server), task.call, action.Events)
 	case endAction:
 		if delete(r.tasks, action.Task); task.sendResponse != nil {
-			task.sendResponse(action.Message)
+			task.sendResponse(action.Message, nil)
 		}
 	case timerAction:
 		r.addTimer(server, action, task.generation)
@@ -176,8 +199,11 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		pending := &pendingSync{int32(server), task.call, action.Events, begin}
 		r.pendingSyncs = append(r.pendingSyncs, pending)
 		completeSync := func() error {
+			if err := r.restartIfDue(server, task.call); err != nil || !slices.Contains(r.pendingSyncs, pending) {
+				return err
+			}
 			r.finishSync(pending)
-			return r.resumeTask(server, action.Task, nil)
+			return r.resumeTask(server, action.Task, nil, nil)
 		}
 		if len(action.Events) == 0 && !r.plan.delaysSyncStarts {
 			r.clock.scheduleAfter(0, completeSync)
@@ -193,7 +219,7 @@ func (r *recorder) applyAction(server int, action *serverAction) error {
 		// Peers get the latest request first, and the sender the response to its earliest, so their orders differ.
 		begin := len(r.trace.Events)
 		resume := func() error {
-			return r.resumeTask(server, action.Task, e.responses)
+			return r.resumeTask(server, action.Task, e.responses, e.err)
 		}
 		e.resumeSender = func() error {
 			r.scheduleServerWait(-begin, func() { r.clock.scheduleAfter(0, resume) })

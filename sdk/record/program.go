@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,11 +78,15 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	if err := errors.Join(command.Start(), childSocket.Close()); err != nil {
 		return err
 	}
+	defer func() {
+		if command.ProcessState == nil {
+			_ = command.Process.Kill() // The process may have exited already.
+			_ = command.Wait()
+		}
+	}()
 	var parts [][]byte
 	err = wire.ServeConnection(socket, func(message []byte) ([]byte, error) { return applyRankRequest(rank, message, &parts) })
 	if err != nil {
-		_ = command.Process.Kill() // The process may have exited already.
-		_ = command.Wait()
 		return err
 	}
 	if err := command.Wait(); err != nil {
@@ -124,10 +129,21 @@ func applyRankRequest(rank Rank, message []byte, parts *[][]byte) ([]byte, error
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}
-	if err != nil {
+	if index := slices.IndexFunc(faultErrors, func(known error) bool { return errors.Is(err, known) }); index >= 0 {
+		return wire.Encode(faultResponse{values, index})
+	} else if err != nil {
 		return nil, err
 	}
 	return wire.Encode(values)
+}
+
+// faultErrors are the errors that a program receives. Any other one ends it.
+var faultErrors = []error{wire.ErrConnectionLost, errRankEnded, errKilled}
+
+// faultResponse replaces the values of a response. ErrorIndex indexes faultErrors.
+type faultResponse struct {
+	Values     [][]byte
+	ErrorIndex int
 }
 
 // ConnectRank returns the Rank of a process that RunProgram has started. Call it once. If the
@@ -151,6 +167,8 @@ type remoteRank struct {
 	connection   *wire.Connection
 	// err is the first error. Methods without a result leave it for the next method that has one.
 	err error
+	// faultErr is the element of faultErrors in the last response, or nil.
+	faultErr error
 }
 
 func (r *remoteRank) forwardRequest(request rankRequest) (values [][]byte) {
@@ -167,8 +185,10 @@ func (r *remoteRank) forwardRequest(request rankRequest) (values [][]byte) {
 	if r.err == nil {
 		message, r.err = r.connection.Call(message)
 	}
-	if r.err == nil {
-		r.err = wire.Decode(message, &values)
+	if r.faultErr = nil; r.err == nil && wire.Decode(message, &values) != nil {
+		var response faultResponse
+		r.err = wire.Decode(message, &response)
+		values, r.faultErr = response.Values, faultErrors[response.ErrorIndex]
 	}
 	return values
 }
@@ -178,12 +198,12 @@ func (r *remoteRank) GetCount() int { return r.count }
 
 func (r *remoteRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	responses := r.forwardRequest(rankRequest{Method: exchangeMethod, Requests: requests})
-	return responses, r.err
+	return responses, cmp.Or(r.err, r.faultErr)
 }
 
 func (r *remoteRank) AllGather(name string, value []byte) ([][]byte, error) {
 	values := r.forwardRequest(rankRequest{Method: allGatherMethod, Name: name, Value: value})
-	return values, r.err
+	return values, cmp.Or(r.err, r.faultErr)
 }
 
 func (r *remoteRank) Sleep(duration time.Duration) {

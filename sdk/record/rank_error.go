@@ -50,6 +50,10 @@ func (r *recorder) isAwaitingFailedRank(e *exchange) bool {
 
 // stopRanks unwinds the ranks that still wait. Their open calls fail, and what they do while they unwind is not recorded.
 func (r *recorder) stopRanks() {
+	if r.isAfterFault() {
+		r.killRanks()
+		return
+	}
 	recorded := r.trace
 	if r.stepper != nil {
 		r.stepper.hasEnded, r.stepper.openStep = true, nil

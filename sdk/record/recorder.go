@@ -48,6 +48,11 @@ type Job struct {
 	DescribeRequest func(request wire.Request, response []byte) Footprint
 	// RestartPlacement applies to RecordRestart.
 	RestartPlacement RestartPlacement
+	// StartRestartableServers, if not nil, returns new servers for the executions with faults, in place of the usual ones.
+	StartRestartableServers func() ([]Endpoint, error)
+	// RunNextJob, if not nil, follows the ranks of each execution with a fault, as a new client of the running servers.
+	// It receives their calls, and must succeed.
+	RunNextJob func(rank Rank, earlierCalls []Call) error
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
 	// sizeLimit and skipsDryRun are those of Stage.
@@ -130,11 +135,8 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 	for server, endpoint := range r.endpoints {
 		r.trace.Servers, r.trace.Processes = append(r.trace.Servers, endpoint.Server), append(r.trace.Processes, endpoint.Name)
 		if endpoint.inProcess != nil {
-			defer endpoint.inProcess.stopTasks()
-			endpoint.inProcess.disk.checksStack = !r.isDryRun
-			endpoint.inProcess.disk.retainPayload = func(data []byte) []byte {
-				return r.retainPayload(int32(server), r.getTask(endpoint.inProcess.current.id).call, data)
-			}
+			defer func() { r.endpoints[server].inProcess.stopTasks() }()
+			r.attachServer(server)
 		}
 		if err := r.runStep(server, stepInput{Kind: checkStep}); err != nil {
 			return err
@@ -152,7 +154,22 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
 		return err
 	}
+	if r.fault != nil {
+		return r.runNextJob(ctx, job)
+	}
 	return r.checkServers()
+}
+
+// attachServer connects the disk of a server in this process to r.
+func (r *recorder) attachServer(server int) {
+	traced := r.endpoints[server].inProcess
+	traced.disk.checksStack = !r.isDryRun
+	traced.disk.retainPayload = func(data []byte) []byte {
+		return r.retainPayload(int32(server), r.getTask(traced.current.id).call, data)
+	}
+	if r.fault != nil {
+		traced.disk.injectError = r.newErrorInjector(server)
+	}
 }
 
 // recorder is the state of one execution. Only one of its coroutines runs at a time.
@@ -194,6 +211,8 @@ type recorder struct {
 	hasRankError bool
 	// stepper, unless nil, schedules the ranks. It is plan.stepper from the end of the setup.
 	stepper *stepper
+	// fault is nil outside a search of faults.
+	fault *faultInjector
 }
 
 // beginPlan ends the setup.
@@ -215,7 +234,7 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index), finishedReads: map[pathRead]int{}}
 		rank.next, rank.stop = iter.Pull(func(yield func(struct{}) bool) {
 			rank.yield = yield
-			rank.result = function(rank)
+			rank.result = rank.runFunction(function)
 		})
 		r.ranks[index] = rank
 		r.clock.scheduleDelivery(0, rank.resumeExecution)
@@ -224,6 +243,8 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 	switch err := r.runUntilIdle(ctx); {
 	case err != nil:
 		return err
+	case r.isAfterFault():
+		return r.findHang()
 	case len(r.tasks) > 0:
 		return r.checkServers()
 	case r.gather == nil || r.hasRankError:

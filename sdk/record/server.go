@@ -23,6 +23,8 @@ const (
 	timerStep
 	// resumeStep ends the Exchange or the SyncConcurrently of a task.
 	resumeStep
+	// startStep runs no task. It returns the actions of the server's start.
+	startStep
 )
 
 type stepInput struct {
@@ -34,6 +36,8 @@ type stepInput struct {
 	Messages [][]byte
 	// pieces continue the request. Endpoint.runStep joins them.
 	pieces [][]byte
+	// connectionErr is the error of the Exchange. Only a server in this process can get one.
+	connectionErr error
 }
 
 type actionKind uint8
@@ -73,6 +77,7 @@ func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler,
 
 // tracedServer runs the steps of one server, and is its wire.Host.
 type tracedServer struct {
+	start   hostedStartFunction
 	handler wire.Handler
 	monitor *orderMonitor
 	disk    *tracedDisk
@@ -89,11 +94,20 @@ type tracedServer struct {
 	actions          []serverAction
 }
 
-func startTracedServer(local disk.Disk, start hostedStartFunction) (s *tracedServer, err error) {
-	s = &tracedServer{monitor: newOrderMonitor(), current: &serverTask{}}
+func startTracedServer(local disk.Disk, start hostedStartFunction) (*tracedServer, error) {
+	s := newTracedServer(local, start)
+	return s, s.startHandler()
+}
+
+func newTracedServer(local disk.Disk, start hostedStartFunction) *tracedServer {
+	s := &tracedServer{start: start, monitor: newOrderMonitor(), current: &serverTask{}}
 	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
-	s.monitor.runOrdered(func() { s.handler, err = start(s.disk, s) })
-	return s, err
+	return s
+}
+
+func (s *tracedServer) startHandler() (err error) {
+	s.monitor.runOrdered(func() { s.handler, err = s.start(s.disk, s) })
+	return err
 }
 
 func (s *tracedServer) addAction(action serverAction) {
@@ -153,6 +167,7 @@ const usualActionCount = 2
 func (s *tracedServer) runStep(input stepInput) (output stepOutput, err error) {
 	s.now = input.Now
 	switch {
+	case input.Kind == startStep:
 	case input.Kind != checkStep:
 		s.actions = slices.Grow(s.actions, usualActionCount)
 		s.monitor.runOrdered(func() { err = s.runTasks(input) })
@@ -178,7 +193,7 @@ func (s *tracedServer) runTasks(input stepInput) (err error) {
 		err = s.startTask(input.Task, func() ([]byte, error) { return nil, function() })
 	default:
 		task := s.removeSuspended(func(task *serverTask) bool { return task.id == input.Task })
-		task.responses = input.Messages
+		task.responses, task.connectionErr = input.Messages, input.connectionErr
 		err = s.resumeTask(task)
 	}
 	for err == nil {

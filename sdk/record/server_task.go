@@ -26,8 +26,10 @@ type serverTask struct {
 	// condition and site are those of the WaitUntil that the task is in.
 	condition func() bool
 	site      Site
-	responses [][]byte
-	isSyncing bool
+	// responses and connectionErr are the results of the last Exchange.
+	responses     [][]byte
+	connectionErr error
+	isSyncing     bool
 	// syncError is that of the last wait inside SyncConcurrently.
 	syncError error
 }
@@ -46,9 +48,10 @@ func (s *tracedServer) newTask() *serverTask {
 	task := new(serverTask)
 	runFunction := func() {
 		var response []byte
-		response, task.result = task.function()
-		task.function, task.responses = nil, nil
-		s.addAction(serverAction{Kind: endAction, Message: response})
+		response, task.result = s.callFunction(task.function)
+		if task.function, task.responses = nil, nil; task.result == nil {
+			s.addAction(serverAction{Kind: endAction, Message: response})
+		}
 	}
 	task.next, task.stop = iter.Pull(func(yield func(struct{}) bool) {
 		task.yield = yield
@@ -57,6 +60,18 @@ func (s *tracedServer) newTask() *serverTask {
 		}
 	})
 	return task
+}
+
+// callFunction returns a panic as an error in a search of faults, where it stops only the server.
+func (s *tracedServer) callFunction(function func() ([]byte, error)) (response []byte, err error) {
+	if s.disk.injectError != nil {
+		defer func() {
+			if value := recover(); value != nil {
+				err = fmt.Errorf("panic: %v", value)
+			}
+		}()
+	}
+	return function()
 }
 
 func (s *tracedServer) resumeTask(task *serverTask) error {
@@ -106,7 +121,7 @@ func (s *tracedServer) Exchange(requests []wire.Request) ([][]byte, error) {
 	task := s.current
 	s.addAction(serverAction{Kind: exchangeAction, Requests: requests})
 	err := s.suspendTask()
-	return task.responses, err
+	return task.responses, cmp.Or(err, task.connectionErr)
 }
 
 func (s *tracedServer) Now() time.Time { return wire.GetVirtualTime(s.now + s.clockOffset) }

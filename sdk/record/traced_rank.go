@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,7 @@ var errStopped = errors.New("the recording has stopped")
 
 // tracedRank is a Rank that runs as a coroutine of a recorder.
 type tracedRank struct {
+	rankFaultState
 	recorder *recorder
 	index    int
 	process  int32
@@ -52,11 +54,13 @@ type tracedRank struct {
 // resumeExecution runs the rank until it waits again or returns. The recorder's goroutine calls it.
 func (t *tracedRank) resumeExecution() error {
 	if _, isWaiting := t.next(); isWaiting {
-		return t.locateError(t.recorder.checkLimits())
+		return cmp.Or(t.checkProgress(), t.locateError(t.recorder.checkLimits()))
 	}
 	t.hasReturned = true
 	t.recorder.runningRankCount--
 	switch {
+	case t.recorder.isAfterFault():
+		return t.endAfterFault()
 	case t.result == nil && len(t.openCalls) > 0:
 		return t.locateError(errors.New("the rank exited inside a call"))
 	case t.recorder.stepper != nil:
@@ -112,6 +116,9 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	if len(requests) == 0 {
 		return nil, nil
 	}
+	if err := t.interceptSends(requests); err != nil {
+		return nil, err
+	}
 	r := t.recorder
 	if r.stepper != nil {
 		return r.stepper.exchangeRequests(t, requests)
@@ -122,10 +129,14 @@ func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	}
 	e.resumeSender = t.resumeExecution
 	r.scheduleExchange(t, e)
-	return e.responses, t.suspendExecution()
+	err = t.suspendExecution()
+	return e.responses, cmp.Or(err, e.err)
 }
 
 func (t *tracedRank) Sleep(duration time.Duration) {
+	if t.unwindIfKilled() != nil {
+		return
+	}
 	if duration > 0 && t.recorder.stepper != nil {
 		t.recorder.stepper.noteRetry(t)
 	} else if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
@@ -141,6 +152,10 @@ func (t *tracedRank) Sleep(duration time.Duration) {
 }
 
 func (t *tracedRank) BeginCall(name string, site Site) {
+	if t.unwindIfKilled() != nil {
+		t.ignoredCallCount++
+		return
+	}
 	r := t.recorder
 	index := int32(len(r.trace.Calls))
 	r.trace.Calls = append(r.trace.Calls, Call{
@@ -153,6 +168,10 @@ func (t *tracedRank) BeginCall(name string, site Site) {
 }
 
 func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
+	if t.ignoredCallCount > 0 {
+		t.ignoredCallCount--
+		return
+	}
 	r, index := t.recorder, t.getCurrentCall()
 	if index == trace.None {
 		panic("record: EndCall without BeginCall")
@@ -170,9 +189,12 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	}
 	details.End = r.addEvent(trace.Event{Op: trace.CallEnd, Process: t.process, Call: index})
 	r.trace.Calls[index] = details
-	if isSuccessful {
+	switch {
+	case isSuccessful && !t.isKilled:
 		r.creations.countCall(&details)
-	} else {
+	case r.isAfterFault():
+		r.trace.Calls[index].Name, r.trace.Calls[index].Created = trace.FailedPrefix+details.Name, false
+	default:
 		r.failedCalls[index] = true
 	}
 	attempt := callAttempt{details.Name, details.Path, details.NewPath, details.Site}
@@ -192,6 +214,9 @@ type callAttempt struct {
 }
 
 func (t *tracedRank) Mark(label string) {
+	if t.unwindIfKilled() != nil {
+		return
+	}
 	if t.recorder.stepper != nil {
 		_ = t.recorder.stepper.beginStep(t, false) // The next Exchange returns errStopped as well.
 	}

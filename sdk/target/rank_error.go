@@ -26,6 +26,15 @@ func addRankErrorPhases(program task.Program, t *Trace) task.Program {
 		}
 		phases = append(phases, task.Phase{Name: "rank-error", Layer: task.Application, Keys: []string{""}, Run: failAfterError})
 	}
+	if index := t.FindFaultMark(trace.FaultConsequence); index != trace.None {
+		failAfterMark := func(context task.Context, _ string) error {
+			if !context.HasExecutedAny(index) {
+				return nil
+			}
+			return &task.Failure{Damage: t.Events[index].Path, Message: string(t.Events[index].Data)}
+		}
+		phases = append(phases, task.Phase{Name: "fault-consequence", Layer: task.Filesystem, Keys: []string{""}, Run: failAfterMark})
+	}
 	if messages := t.Execution.Errors; len(messages) > 0 {
 		limitLastStates := func(context task.Context, _ string) error {
 			if len(t.Events) > 0 && !context.HasExecutedAny(int32(len(t.Events)-1)) {
@@ -36,5 +45,10 @@ func addRankErrorPhases(program task.Program, t *Trace) task.Program {
 		phases = append(phases, task.Phase{Name: "unrecorded-schedules", Layer: task.Application, Keys: []string{""}, Run: limitLastStates})
 	}
 	program.Oracle = append(phases, program.Oracle...)
+	if t.FindFault() != trace.None { // A fault may keep the ranks from reaching what the check tests.
+		for index := range program.Oracle {
+			program.Oracle[index].Validate = nil
+		}
+	}
 	return program
 }

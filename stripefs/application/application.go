@@ -86,7 +86,7 @@ func (p Program) buildTasks(t trace.Indexed, contract string) (task.Program, err
 			markEvents = append(markEvents, int32(index))
 		}
 	}
-	if p.AfterMark != "" && len(markEvents) == 0 {
+	if p.AfterMark != "" && len(markEvents) == 0 && t.FindFault() == trace.None {
 		return tasks, fmt.Errorf("the check cannot fail: AfterMark is %q, but no rank marks that label", p.AfterMark)
 	}
 	site := record.GetFunctionSite(p.Restart)

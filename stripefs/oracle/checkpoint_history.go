@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -77,7 +78,7 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 			if directories[call.Path] == nil {
 				directories[call.Path] = &checkpointDirectory{path: call.Path}
 			}
-			stepsByCall[int32(index)] = directories[call.Path].addCall(call)
+			stepsByCall[int32(index)] = directories[call.Path].addCall(call, h.faults.mayHaveFailed(call))
 		case call.Name == "write" && step != nil:
 			saved := &step.ranks[max(call.Rank, 0)]
 			saved.isVerbatim = saved.isVerbatim || bytes.Equal(call.Data, saved.call.Data)
@@ -173,6 +174,9 @@ func (d *checkpointDirectory) addMovedSteps(steps []*savedStep, rename *trace.Ca
 
 func (h *history) indexSteps(directory *checkpointDirectory) {
 	for _, step := range slices.Backward(directory.steps) {
+		for rank := range step.ranks { // A fault may have ended a rank before its call.
+			step.ranks[rank].call = cmp.Or(step.ranks[rank].call, step.ranks[len(step.ranks)-1].call)
+		}
 		if !step.isPending {
 			step.durable = step.returned
 		}
@@ -202,7 +206,7 @@ func (c *condition) addEvent(event int32) {
 
 // addCall adds a rank's call to the step that it belongs to, and returns that step. The call is
 // collective, so a rank cannot begin a step before all ranks have begun the previous one.
-func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
+func (d *checkpointDirectory) addCall(call *trace.Call, hasFailed bool) *savedStep {
 	rank := max(int(call.Rank), 0)
 	var step *savedStep
 	if len(d.steps) > 0 {
@@ -215,14 +219,16 @@ func (d *checkpointDirectory) addCall(call *trace.Call) *savedStep {
 		d.steps = append(d.steps, step)
 	}
 	for len(step.ranks) <= rank {
-		step.ranks = append(step.ranks, savedData{})
+		step.ranks = append(step.ranks, savedData{getBlob: func() *fsview.Blob { return fsview.NewBlob("") }})
 	}
 	// The data of a trace is immutable, so the blob can share its memory.
 	step.ranks[rank] = savedData{call: call, getBlob: sync.OnceValue(func() *fsview.Blob { return fsview.NewBlob(viewString(call.Data)) })}
 	if !step.reusesNumber {
 		step.started.addEvent(call.Begin)
 	}
-	step.returned.addEvent(call.End)
+	if !hasFailed {
+		step.returned.addEvent(call.End)
+	}
 	return step
 }
 

@@ -117,7 +117,7 @@ func (h *history) findDataSuperseders(c *content, earlier *update, laterUpdates 
 	var conditions []condition
 	isRankDone := map[int32]bool{}
 	for _, later := range laterUpdates {
-		if isRankDone[later.call.Rank] || !h.precedesUpdate(earlier, later) {
+		if isRankDone[later.call.Rank] || h.isSkippedBySyncs(later) || !h.precedesUpdate(earlier, later) {
 			continue
 		}
 		conditions = append(conditions, later.durability)

@@ -24,17 +24,26 @@ func (h *history) findCommits(call *trace.Call, syncs callsByRank) []int32 {
 	var events []int32
 	for _, calls := range syncs {
 		index := sort.Search(len(calls), func(i int) bool { return h.order.HappensBefore(call.End, calls[i].Begin) })
-		if index < len(calls) {
+		// The next job cannot vouch for the calls of clients that have ended.
+		if index < len(calls) && (call.Begin < h.nextJobEvent) == (calls[index].Begin < h.nextJobEvent) {
 			events = append(events, calls[index].End)
 		}
 	}
 	return h.keepEarliest(events)
 }
 
+// isSkippedBySyncs reports whether u is never durable, although a later update of its rank may be.
+func (h *history) isSkippedBySyncs(u *update) bool {
+	return (h.faults != nil || h.nextJobEvent != trace.None) && !u.durability.isPossible()
+}
+
 // getDurability returns the condition under which the contract makes call durable.
 func (h *history) getDurability(call *trace.Call, changesName bool) condition {
 	if call.Begin == trace.None {
 		return condition{isAlwaysMet: true}
+	}
+	if h.faults.mayHaveFailed(call) {
+		return condition{}
 	}
 	if h.contract == strictContract {
 		return condition{events: []int32{call.End}}

@@ -26,6 +26,7 @@ const (
 	damageStartFailed    = "server start failed"
 	damageFirstStart     = "cluster unusable after its first start"
 	damageWrongDisk      = "wrong disk accepted"
+	damageWrongIdentity  = "wrong file identity"
 	damageUnusable       = "call failed after a restart"
 
 	damageRestoreFailed     = "restore failed"

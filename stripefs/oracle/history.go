@@ -26,6 +26,10 @@ type history struct {
 	mixedSectors stringCache
 	matches      matchIndex
 
+	// faults is nil unless the execution has a fault. nextJobEvent is its trace.NextJob, or trace.None.
+	faults       *callResolver
+	nextJobEvent int32
+
 	root    *object
 	objects map[uint64]*object
 	// objectList and locations are in order of first use.
@@ -116,19 +120,29 @@ type location struct {
 	departures            map[*object]updateSeries
 }
 
-// buildHistory returns an error if a call refers to an identity that no earlier call created.
+// identityError is a call whose IDs contradict the earlier calls.
+type identityError struct {
+	error
+	call *trace.Call
+}
+
+// buildHistory returns an identityError if a call refers to an identity that no earlier call created.
 func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, error) {
 	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, contract: selected, sectorSize: pageSize, objects: map[uint64]*object{}}
 	for _, server := range t.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
+	if h.nextJobEvent = t.FindFaultMark(trace.NextJob); t.FindFault() != trace.None {
+		h.resolveFailedCalls(rootID)
+	}
 	h.root = h.addObject(rootID, true, "/")
 	// A call can begin before the creation of the object that it acts on, so each pass is complete
 	// before the next one starts.
 	for _, pass := range []func(int, *trace.Call) error{h.indexCreation, h.indexSync, h.indexUpdate} {
-		for index := range t.Calls {
-			if err := pass(index, &t.Calls[index]); err != nil {
-				return nil, fmt.Errorf("%s %s at %s: %w", t.Calls[index].Name, t.Calls[index].Path, h.getSource(&t.Calls[index]), err)
+		for index := range h.trace.Calls {
+			call := &h.trace.Calls[index]
+			if err := pass(index, call); err != nil {
+				return nil, identityError{fmt.Errorf("%s %s at %s: %w", call.Name, call.Path, h.getSource(call), err), call}
 			}
 		}
 	}
@@ -169,6 +183,9 @@ func (h *history) indexCreation(_ int, call *trace.Call) error {
 		return nil
 	}
 	if previous := h.objects[call.FileID]; previous != nil {
+		if h.faults != nil && h.faults.hasUnknownCreation(call.FileID) {
+			return nil
+		}
 		return fmt.Errorf("file ID %d is already that of %s", call.FileID, previous.path)
 	}
 	h.addObject(call.FileID, call.Name == "mkdir", call.Path).source = h.getSource(call)
@@ -288,7 +305,7 @@ func (h *history) addNameUpdate(callIndex int, source, destination *location) {
 	added.object, added.source, added.destination = target, source, destination
 	if source != nil {
 		source.updates = append(source.updates, added)
-	} else {
+	} else if target.creation == nil {
 		target.creation = added
 	}
 	if destination != nil {
@@ -307,7 +324,7 @@ func (h *history) precedesUpdate(first, second *update) bool {
 		return !second.isInitial() || first.callIndex < second.callIndex
 	case second.isInitial():
 		return false
-	case first.object != nil && first.source == nil && first.object == second.object:
+	case first.object != nil && first == first.object.creation && first.object == second.object:
 		// An object is created before it is moved, even if no message orders the two calls.
 		return true
 	}

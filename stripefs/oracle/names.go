@@ -34,7 +34,7 @@ func (h *history) indexNames(target *object) {
 	for _, directory := range directories {
 		target.parents = append(target.parents, parent{directory, h.uniteConditions(durabilities[directory]...)})
 	}
-	target.removals, target.renameSeries = h.uniteConditions(removals...), listRenameSeries(target.placements)
+	target.removals, target.renameSeries = h.uniteConditions(removals...), h.listRenameSeries(target.placements)
 }
 
 // findRemovals returns the condition that a call has started which, in some legal order of the
@@ -43,7 +43,7 @@ func (h *history) findRemovals(placement *update) condition {
 	entry := placement.destination
 	var departures []*update
 	h.visitFrom(entry.departures[placement.object], placement, func(other *update) bool {
-		isLater := h.precedesUpdate(placement, other)
+		isLater := h.precedesUpdate(placement, other) && h.faults.isCertain(other.call)
 		if isLater {
 			departures = append(departures, other)
 		}
@@ -101,14 +101,14 @@ func (h *history) findNameSuperseders(entry *location, index int) condition {
 }
 
 // listRenameSeries returns object.renameSeries.
-func listRenameSeries(placements []*update) (series [][]*update) {
+func (h *history) listRenameSeries(placements []*update) (series [][]*update) {
 	type seriesKey struct {
 		rank                int32
 		source, destination *object
 	}
 	indexes := map[seriesKey]int{}
 	for _, placement := range placements {
-		if placement.source == nil {
+		if placement.source == nil || h.isSkippedBySyncs(placement) {
 			continue
 		}
 		key := seriesKey{placement.call.Rank, placement.source.directory, placement.destination.directory}

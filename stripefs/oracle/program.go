@@ -37,6 +37,9 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 	if len(t.Servers) != stripefs.ServerCount {
 		return task.Program{}, errors.New("the trace was not recorded on stripefs: it has a different number of servers")
 	}
+	if t.FindFault() != trace.None || t.FindFaultMark(trace.NextJob) != trace.None {
+		return buildFaultProgram(t, selected)
+	}
 	h, err := buildHistory(t, selected, uint64(stripefs.RootID))
 	if err != nil {
 		return task.Program{}, err
@@ -71,6 +74,27 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		SelectRanks:          application.SelectRanks,
 		Scenarios:            slices.Concat(recoveryScenarios, commitScenarios, application.Scenarios),
 	}, nil
+}
+
+// buildFaultProgram is BuildIndexedProgram for an execution of the search for faults. It has no scenarios: the crash is
+// already its second failure.
+func buildFaultProgram(t trace.Indexed, selected contract) (program task.Program, err error) {
+	if selected == causalContract { // It does not define the order of failed calls.
+		selected = commitContract
+	}
+	program.Recovery = stripefs.GetRecoveryProgram().Recovery
+	h, err := buildHistory(t, selected, uint64(stripefs.RootID))
+	if wrong, isWrong := errors.AsType[identityError](err); isWrong {
+		failure := &task.Failure{Damage: damageWrongIdentity, File: wrong.call.Path, Message: wrong.Error()}
+		program.Oracle = []task.Phase{newFailingPhase(wrong.call.End, failure)}
+		return program, nil
+	}
+	application, err := h.buildScriptProgram()
+	program.Oracle = slices.Concat(
+		h.buildFileSystemPhases(), []task.Phase{h.buildObservationPhase()}, h.buildCheckpointPhases(h.indexCheckpoints()),
+		application.Oracle, []task.Phase{h.buildNewFilePhase()},
+	)
+	return program, err
 }
 
 func (h *history) buildFileSystemPhases() []task.Phase {

@@ -81,6 +81,9 @@ func (h *history) runWalkTask(context task.Context, encodedKey string) error {
 		return newFailure(damageUnreadable, entry.path, "a listed name that can be opened", "no such file or directory")
 	}
 	target := h.objects[uint64(recovered.ID)]
+	if target == nil {
+		target = judge{history: h, context: context}.findAnonymousObject(entry, recovered.Kind == disk.Directory)
+	}
 	if target == nil || !entry.canHold(target) || target.isDirectory != (recovered.Kind == disk.Directory) {
 		return newFailure(damageUnknownName, entry.path, "a file or directory that has had this name", "another one")
 	}

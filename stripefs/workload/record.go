@@ -71,11 +71,15 @@ func RecordJob(ctx context.Context, options Options, job record.Job) (*record.Tr
 
 // StartServers starts a cluster in this process, on in-memory disks.
 func StartServers(servers []record.Server) ([]record.Endpoint, error) {
+	return startCluster(servers, stripefs.StartServer)
+}
+
+func startCluster(servers []record.Server, start func(int, disk.Disk, wire.Host, string) (wire.Handler, error)) ([]record.Endpoint, error) {
 	if len(servers) != stripefs.ServerCount {
 		return nil, fmt.Errorf("%d servers, expected %d", len(servers), stripefs.ServerCount)
 	}
 	return record.StartInProcess(servers, func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
-		return stripefs.StartServer(server, local, host, servers[server].Model)
+		return start(server, local, host, servers[server].Model)
 	})
 }
 
@@ -118,5 +122,6 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	}
 	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
+	job.StartRestartableServers = func() ([]record.Endpoint, error) { return startCluster(servers, stripefs.StartRestartableServer) }
 	return record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
 }

@@ -40,7 +40,12 @@ type jobState struct {
 func (s *Script) NewJob(ctx context.Context) record.Job {
 	state := &jobState{logs: map[logKey]callLog{}, checksums: map[logKey][]trace.Checksum{}}
 	state.getInstrumented = sync.OnceValues(func() (*instrumentedScript, error) { return s.instrumentScript(ctx) })
+	nextJob := runNextJob
+	if s.GetFunction("check") != nil || s.GetFunction(RestartName) != nil {
+		nextJob = ObserveFiles
+	}
 	return record.Job{
+		RunNextJob:   nextJob,
 		IdleDuration: s.IdleDuration,
 		Setup: func(rank record.Rank) error {
 			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}

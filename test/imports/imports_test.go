@@ -22,7 +22,7 @@ const (
 // only that layer and earlier ones. The prefixes without a slash are the packages in which two stages meet.
 var layers = []string{
 	"base/", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/", "input/script", "input/suite", "result/finding",
-	"class/", "contract/",
+	"recorder", "class/", "contract/",
 	"job/protocol", "count/", "checker", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
 }
 

@@ -57,7 +57,9 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 	if result.Comparison != nil {
 		result.Comparison.ReadFiles = finding.ListReadFiles(c.failures)
 	}
-	result.Assumptions = e.listAssumptions(c)
+	if result.Fault == "" {
+		result.Assumptions = e.listAssumptions(c)
+	}
 	return &result
 }
 

@@ -35,6 +35,9 @@ func ExecuteUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 	if err == nil {
 		planFirstUnit(ctx, spec, environment, &result)
 	}
+	if err == nil && len(unit.Payload) == 0 {
+		addFaultUnit(spec, &result)
+	}
 	result.Summary.Statistics.CPUSeconds += (getThreadTime() - start).Seconds()
 	result.Summary.Statistics.UnitCount = 1
 	markPendingFixes(spec, result.Summary.Findings)
@@ -76,6 +79,7 @@ func listHandlers() []job.Handler {
 		newFixHandler(trialJoinKind, (*fixUnit).joinTrial),
 		trialUnitKind.NewHandler(executeTrialUnit),
 		suiteKind.NewHandler(executeSuiteUnit),
+		faultKind.NewHandler(executeFaultUnit),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}

@@ -1,9 +1,9 @@
 package lifecycle
 
 import (
-	"maps"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/record"
@@ -29,7 +29,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 		case isVolatile[server]:
 			c.copyServerEvents(first, s.firstCrash, int32(server))
 		default:
-			t.Setup = crashed.AppendSetup(t.Setup, server, newAllocationTest(first, s.firstCrash, int32(server)))
+			t.Setup = crashed.AppendSetup(t.Setup, server, image.NewAllocationTest(first, s.firstCrash, int32(server)))
 		}
 	}
 	recoverSite := record.GetFunctionSite(task.Program.Recover)
@@ -54,40 +54,6 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 	}
 	t.Events = append(t.Events, useEvents...)
 	return t
-}
-
-// newAllocationTest returns whether a sector of server is allocated after crash, or nil if its model treats holes like zeros.
-func newAllocationTest(graph *persistence.Graph, crash persistence.Set, server int32) func(persistence.Inode, int64) bool {
-	if !persistence.ExposesStaleData(graph.Trace.Servers[server].Model) {
-		return nil
-	}
-	allocated := make([]map[int64]bool, graph.GetInodeCount())
-	getOffsets := func(inode persistence.Inode) map[int64]bool {
-		if allocated[inode] == nil {
-			allocated[inode] = map[int64]bool{}
-			for _, sector := range graph.GetInitialInode(inode).Sectors {
-				allocated[inode][sector.Offset] = true
-			}
-		}
-		return allocated[inode]
-	}
-	for node := range crash.GetNodes() {
-		if !graph.IsPersist(node) || graph.GetProcess(node) != server {
-			continue
-		}
-		for _, effect := range graph.GetEffects(node) {
-			if effect.Kind == persistence.SetSector {
-				getOffsets(effect.Inode)[effect.Offset] = true
-			}
-			if effect.Kind == persistence.ZeroFrom {
-				maps.DeleteFunc(getOffsets(effect.Inode), func(offset int64, _ bool) bool { return offset >= effect.Offset })
-			}
-		}
-	}
-	// A file that recovery has created has no inode in graph.
-	return func(inode persistence.Inode, offset int64) bool {
-		return inode < 0 || getOffsets(inode)[offset]
-	}
 }
 
 // findVolatileServers reports for each server whether a second crash can lose operations from before

@@ -29,6 +29,7 @@ type Target interface {
 	GetCoverage() []task.Coverage
 	ListRestartCalls(request ReplayRequest) (RestartCalls, error)
 	Replay(request ReplayRequest) (ReplayResult, error)
+	ScreenFaults(request FaultRequest) (FaultResult, error)
 	ScreenWorkload(request ScreenRequest) (ScreenResult, error)
 	SearchLifecycle(request LifecycleRequest) (LifecycleResult, error)
 }
@@ -65,6 +66,7 @@ func listHandlers(target Target) map[string]handler {
 		"RecordHistory":    newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),
 		"RecordWorkload":   newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
 		"Replay":           newHandler(target.Replay),
+		"ScreenFaults":     newHandler(target.ScreenFaults),
 		"ScreenWorkload":   newHandler(target.ScreenWorkload),
 		"SearchLifecycle":  newHandler(target.SearchLifecycle),
 		"SelectExecutions": newHandler(target.SelectExecutions),

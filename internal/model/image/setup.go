@@ -1,6 +1,7 @@
 package image
 
 import (
+	"maps"
 	"path"
 	"slices"
 
@@ -30,6 +31,40 @@ func (i *Image) AppendSetup(events []trace.Event, server int, isAllocated func(p
 	w.isAllocated = isAllocated
 	w.addContent("/", w.disk.root)
 	return w.events
+}
+
+// NewAllocationTest returns whether a sector of server is allocated after crash, or nil if its model treats holes like zeros.
+func NewAllocationTest(graph *persistence.Graph, crash persistence.Set, server int32) func(persistence.Inode, int64) bool {
+	if !persistence.ExposesStaleData(graph.Trace.Servers[server].Model) {
+		return nil
+	}
+	allocated := make([]map[int64]bool, graph.GetInodeCount())
+	getOffsets := func(inode persistence.Inode) map[int64]bool {
+		if allocated[inode] == nil {
+			allocated[inode] = map[int64]bool{}
+			for _, sector := range graph.GetInitialInode(inode).Sectors {
+				allocated[inode][sector.Offset] = true
+			}
+		}
+		return allocated[inode]
+	}
+	for node := range crash.GetNodes() {
+		if !graph.IsPersist(node) || graph.GetProcess(node) != server {
+			continue
+		}
+		for _, effect := range graph.GetEffects(node) {
+			if effect.Kind == persistence.SetSector {
+				getOffsets(effect.Inode)[effect.Offset] = true
+			}
+			if effect.Kind == persistence.ZeroFrom {
+				maps.DeleteFunc(getOffsets(effect.Inode), func(offset int64, _ bool) bool { return offset >= effect.Offset })
+			}
+		}
+	}
+	// A file that recovery has created has no inode in graph.
+	return func(inode persistence.Inode, offset int64) bool {
+		return inode < 0 || getOffsets(inode)[offset]
+	}
 }
 
 type setupWriter struct {

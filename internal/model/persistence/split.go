@@ -80,6 +80,9 @@ type splitter struct {
 	allocations []allocation
 	releases    []release
 	reuses      []reuse
+	// isReplacing diverts the effects of all nodes to replacementEffects.
+	isReplacing        bool
+	replacementEffects []Effect
 }
 
 // splitCalls sets the inodes, event nodes and effects of graph. The result has one operation per node.
@@ -105,9 +108,15 @@ func splitCalls(graph *Graph, models []*model, reuses []reuse) (*splitter, error
 	graph.effectOffsets = make([]int32, 1, nodeCount+1)
 	graph.effects = make([]Effect, 0, max(0, nodeCount-len(t.Events)))
 	graph.eventNodes = make([]Node, len(t.Events)+1)
+	replacementStart, replacementEnd := findReplacement(t)
 	for index := range t.Events {
 		s.event = int32(index)
-		err := s.splitEvent(&t.Events[index])
+		var err error
+		if replacementStart <= index && index < replacementEnd {
+			err = s.splitReplacement(&t.Events[index], index == replacementEnd-1)
+		} else {
+			err = s.splitEvent(&t.Events[index])
+		}
 		if err == nil {
 			err = s.splitReuses()
 		}
@@ -166,7 +175,10 @@ func (s *splitter) finishSetup() error {
 }
 
 func (s *splitter) addNode(node operation, effects ...Effect) {
-	if s.isSetup {
+	if s.isReplacing {
+		s.replacementEffects = append(s.replacementEffects, effects...)
+	}
+	if s.isSetup || s.isReplacing {
 		return
 	}
 	for index := range effects {

@@ -77,6 +77,9 @@ func BuildFromExamples(g *persistence.Graph, failure task.Failure, examples []Ex
 	} else {
 		attributeToWrongChange(g, failure, examples[0], &result)
 	}
+	if fault := findFault(g.Trace, failure.Layer); fault != nil {
+		fault.replaceCause(&result)
+	}
 	return result
 }
 

@@ -39,6 +39,10 @@ func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
 }
 
 func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identity {
+	if fault := findFault(g.Trace, failure.Layer); fault != nil {
+		causeID := hashFields([]string{string(failure.Layer), failure.Damage, fault.condition})
+		return identity{id: bindScope(causeID, script.ParseWorkload(g.Trace.Workload).ListReachableLogic("run", "restart")), causeID: causeID}
+	}
 	if isSiteAtFault(failure, cause) {
 		return bindCause(g.Trace, getSiteID(failure))
 	}

@@ -21,6 +21,10 @@ func DescribeExecution(t *trace.Trace, found *report.Finding) {
 			o.Crash.Execution = crash.Execution
 		}
 	}
+	if found.Fault != "" {
+		found.Schedule = ""
+		return
+	}
 	if found.Damage == DamageRankError || found.Layer == string(task.Application) && len(crash.Lost) == 0 {
 		if describeRankError(t, found); found.Damage == DamageRankError {
 			return

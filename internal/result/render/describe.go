@@ -173,19 +173,23 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 			fields = append(fields, Field{label, text})
 		}
 	}
-	if finding.Workload != nil {
+	if finding.IsOfSuite() {
 		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
 	}
 	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
 	add("Damage", strings.TrimSpace(finding.Message))
 	add(ExpectedLabel, finding.Expected)
 	add(RecoveredLabel, finding.Recovered)
+	add("Fault", EscapeText(finding.Fault))
 	add("Crash", describeWitnessCrashes(finding))
 	if finding.Crash != nil {
 		add("Then", describeRestart(finding.Crash.Restart))
 	}
 	for _, ordering := range finding.Orderings {
-		add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
+		// An ordering with the end of the trace would say only that the fault has done the damage.
+		if finding.Fault == "" || ordering.Second.Event >= 0 {
+			add("Cause", describeOrdering(ordering, cmp.Or(ordering.Crash, finding.Crash)))
+		}
 	}
 	if finding.Schedule != "" && finding.Crash != nil {
 		add("Execution", fmt.Sprintf("%d, in which %s", finding.Crash.Execution, EscapeText(finding.Schedule)))

@@ -112,7 +112,7 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 		jobReport.Coverage = selectCheckCoverage(jobReport.Coverage)
 	}
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
-	if len(jobReport.Findings) > 0 && jobReport.Findings[0].Workload != nil {
+	if len(jobReport.Findings) > 0 && jobReport.Findings[0].IsOfSuite() {
 		w.writeSuiteFindings(jobReport)
 		return
 	}

@@ -2,7 +2,8 @@ package report
 
 import "lakemoor.example/crashcut/internal/base/digest"
 
-// GeneratedWorkload is the smallest workload of a suite that shows a finding. It is immutable.
+// GeneratedWorkload is the smallest workload of a suite that shows a finding. It is immutable. For a fault of the
+// job's own script, Name and Script are empty.
 type GeneratedWorkload struct {
 	Name      string `json:"name"`
 	Script    string `json:"script"`
@@ -10,6 +11,9 @@ type GeneratedWorkload struct {
 	// Trace is the blob of the one execution that the finding's witness refers to.
 	Trace digest.Hash `json:"trace"`
 }
+
+// IsOfSuite reports whether a generated workload shows f.
+func (f Finding) IsOfSuite() bool { return f.Workload != nil && f.Workload.Name != "" }
 
 // GetRestartCount returns the number of restarts that the witness of f needs.
 func (f Finding) GetRestartCount() int {

@@ -87,6 +87,8 @@ type Finding struct {
 	OtherIDs []string `json:"other_ids,omitempty"`
 	// Schedule says how the witness's execution differs from the first, in which the finding then does not occur.
 	Schedule string `json:"schedule,omitempty"`
+	// Fault describes what has happened in the witness's execution before the crash, while the job continued.
+	Fault string `json:"fault,omitempty"`
 	// MissingSynchronization names calls of the witness that nothing orders.
 	MissingSynchronization string `json:"missing_synchronization,omitempty"`
 	Advice

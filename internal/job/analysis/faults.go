@@ -1,0 +1,146 @@
+package analysis
+
+import (
+	"cmp"
+	"context"
+	"math/big"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input/suite"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// faultKind records and evaluates a range of the faults of one workload.
+const faultKind job.Kind[faultArguments] = "faults"
+
+const failedBaselineReason = "faults are searched only in a workload that passes without them"
+
+type faultArguments struct {
+	// Trace has the script and the servers. If it is zero, Workloads is a range of the suite's workloads with faults.
+	Trace     digest.Hash
+	Workloads suiteRange
+	// Faults is zero in the first unit of a workload, which has children for the faults that it leaves.
+	Faults suiteRange
+}
+
+func (a faultArguments) newUnit() job.Unit {
+	if a.Trace.IsZero() {
+		return faultKind.NewUnit(a)
+	}
+	return faultKind.NewUnit(a, a.Trace)
+}
+
+// listFaultKinds returns the faults that spec selects. A suite has all by default.
+func listFaultKinds(spec job.Spec) ([]string, error) {
+	if spec.Options.Suite != "" {
+		return recorder.ParseKinds(cmp.Or(spec.Options.Faults, defaultSuiteFaults))
+	}
+	return recorder.ParseKinds(spec.Options.Faults)
+}
+
+const defaultSuiteFaults = "none"
+
+// addFaultUnit starts the faults of a job that is no suite, in the last root unit, which has the given result.
+func addFaultUnit(spec job.Spec, result *job.Result) {
+	isRoot := func(unit job.Unit) bool { return len(unit.Payload) == 0 }
+	if kinds, _ := listFaultKinds(spec); len(kinds) == 0 || spec.Options.Suite != "" || result.Error != "" || slices.ContainsFunc(result.Children, isRoot) {
+		return
+	}
+	if recorded := result.Summary.Recording; recorded != nil {
+		spec.Trace = recorded.Trace
+	}
+	for _, child := range result.Children {
+		if selection, err := selectionKind.DecodeArguments(child); err == nil {
+			spec.Trace = selection.Trace
+		}
+	}
+	result.Subtrees = append(result.Subtrees, job.Subtree{Children: []job.Unit{faultArguments{Trace: spec.Trace}.newUnit()}})
+}
+
+func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environment job.Environment, a faultArguments) (result job.Result, err error) {
+	for _, whole := range []*suiteRange{&a.Workloads, &a.Faults} {
+		if whole.End-whole.Start > whole.LeafLength {
+			for _, *whole = range whole.splitRange() {
+				result.Children = append(result.Children, a.newUnit())
+			}
+			return result, nil
+		}
+	}
+	workload, request, err := a.buildRequest(ctx, spec, environment)
+	if err != nil {
+		return result, err
+	}
+	if request.Workload.Main == "" || spec.HasChecker || spec.Target.IsZero() {
+		return job.Result{Error: `--faults needs a script; pass it to "crashcut record" for a Go program`}, nil
+	}
+	u := &suiteUnit{ctx: ctx, spec: spec, environment: environment}
+	var screened protocol.FaultResult
+	err = u.useTarget(func() (err error) {
+		request.OutputPath = filepath.Join(u.client.GetDirectory(), "fault")
+		screened, err = u.client.ScreenFaults(request)
+		return u.addFaults(a.Workloads.Start, workload, screened, err)
+	})
+	if a.Faults.End == 0 && screened.End < screened.FaultCount {
+		for _, a.Faults = range (suiteRange{Start: screened.End, End: screened.FaultCount, LeafLength: screened.End}).splitRange() {
+			result.Children = append(result.Children, a.newUnit())
+		}
+	}
+	result.Summary = u.summary
+	return convertDisagreement(result, err)
+}
+
+// buildRequest returns the zero workload for a job that is no suite.
+func (a faultArguments) buildRequest(
+	ctx context.Context, spec job.Spec, environment job.Environment,
+) (workload suite.Workload, request protocol.FaultRequest, err error) {
+	request.Contract, request.RunBudget, request.Start, request.End = spec.Options.Contract, spec.Options.RunBudget, a.Faults.Start, a.Faults.End
+	if request.Kinds, err = listFaultKinds(spec); err != nil {
+		return workload, request, err
+	}
+	if a.Trace.IsZero() {
+		workload = suite.GetFaultSuite(spec.Options.Suite).GetWorkload(a.Workloads.Start)
+		workload = workload.ReplaceModels(spec.Options.SuiteMetadataModel, spec.Options.SuiteStorageModel)
+		workload.Script = strings.Replace(workload.Script, "\n", " --faults "+strings.Join(request.Kinds, ",")+"\n", 1)
+		request.Workload, request.Servers = workload.GetSource(), workload.ListServers()
+		return workload, request, nil
+	}
+	tracePath, err := environment.GetBlobPath(ctx, a.Trace)
+	if err != nil {
+		return workload, request, err
+	}
+	source, err := trace.ReadFileWithoutData(tracePath)
+	if err == nil {
+		request.Workload, request.Servers = source.Workload, source.Servers
+	}
+	return workload, request, err
+}
+
+// addFaults is addWorkload for the results of ScreenFaults.
+func (u *suiteUnit) addFaults(index int, workload suite.Workload, screened protocol.FaultResult, err error) error {
+	if screened.HasFailedBaseline && workload.Name == "" { // The job's other units report the findings.
+		u.addUnexplorable(failedBaselineReason, big.NewInt(1))
+		return nil
+	}
+	findings, err := u.addWorkload(index, workload, nil, screened.ScreenResult, err)
+	for _, repeated := range screened.Repetitions {
+		count := report.NewCount(repeated.StateCount)
+		isRepeated := func(found report.Finding) bool { return found.ID == repeated.ID || found.ID == repeated.CauseID }
+		switch known := slices.IndexFunc(findings, isRepeated); {
+		case repeated.ID == "":
+			u.summary.States = u.summary.States.Add(report.States{Total: count, Passed: count})
+		case known >= 0:
+			contribution := report.Finding{ID: findings[known].ID, FailedStates: count}
+			u.summary.Merge(report.Summary{States: report.States{Total: count, Failed: count}, Findings: report.Findings{contribution}})
+		case !count.IsZero():
+			u.addUnexplorable(repeatedCauseReason, repeated.StateCount)
+		}
+	}
+	return err
+}

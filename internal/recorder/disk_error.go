@@ -1,0 +1,61 @@
+package recorder
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// Effect is how much of a failed disk call has happened.
+type Effect uint8
+
+// The effects. PartialEffect writes the first half of the data.
+const (
+	NoEffect Effect = iota
+	PartialEffect
+	WholeEffect
+)
+
+// DiskCall is a call of a server on its disk, whether it succeeds or not.
+type DiskCall struct {
+	Server int
+	// Op is 0 for a call that only reads.
+	Op   trace.Op
+	Path string
+	// Length is that of the data of a write.
+	Length int
+}
+
+// listErrors returns the ways in which c can fail. A sync that fails after its effect only has fewer crash states.
+func (c DiskCall) listErrors(position int) (faults []Fault) {
+	addFault := func(errno syscall.Errno, effect Effect) {
+		faults = append(faults, Fault{Kind: IOError, Process: c.Server, Position: position, Errno: errno, Effect: effect})
+	}
+	if addFault(syscall.EIO, NoEffect); c.Op == 0 {
+		return faults
+	}
+	if c.Op != trace.Unlink && c.Op != trace.Rmdir {
+		addFault(syscall.ENOSPC, NoEffect)
+	}
+	if c.Op == trace.Write && c.Length > 1 {
+		addFault(syscall.ENOSPC, PartialEffect)
+	}
+	if !c.Op.IsSync() {
+		addFault(syscall.EIO, WholeEffect)
+	}
+	return faults
+}
+
+// DescribeError returns a clause such as "fsync /journal on storage3 returns EIO".
+func (c DiskCall) DescribeError(fault Fault, serverName string) string {
+	name := "read"
+	if c.Op != 0 {
+		name = c.Op.String()
+	}
+	suffix := map[Effect]string{PartialEffect: " after half of its bytes", WholeEffect: " although it took effect"}[fault.Effect]
+	return fmt.Sprintf("%s on %s returns %s%s", strings.TrimSpace(name+" "+c.Path), serverName, unix.ErrnoName(fault.Errno), suffix)
+}

@@ -1,0 +1,64 @@
+package finding
+
+import (
+	"fmt"
+	"strings"
+
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// faultCause is the cause of the failures of an execution with a fault. The workload passes without it.
+type faultCause struct {
+	// condition is part of the ID, so it names no line, path or server index.
+	condition, description, fix string
+}
+
+// findFault returns nil unless t has a fault. A layer above the file system sees only the call that has failed.
+func findFault(t *trace.Trace, layer task.Layer) *faultCause {
+	index := t.FindFault()
+	if index == trace.None {
+		return nil
+	}
+	event := &t.Events[index]
+	cause := &faultCause{description: string(event.Data)}
+	switch failed := findFailedCall(t, index); {
+	case event.Name == trace.RankKill:
+		cause.condition = "a rank is killed"
+		if call := getEventCall(t, index); call != nil && layer == task.Filesystem {
+			cause.condition += " in " + strings.TrimPrefix(call.Name, trace.FailedPrefix)
+		}
+		cause.fix = "Make the other clients complete or undo what the killed rank has begun, and report no success that depends on it."
+	case failed != nil && layer != task.Filesystem:
+		name := strings.TrimPrefix(failed.Name, trace.FailedPrefix)
+		function, source := describeSite(t, failed.Site)
+		cause.condition = fmt.Sprintf("%s fails in %s", name, function)
+		cause.fix = fmt.Sprintf("Handle the error of the %s at %s. The call may have taken effect in whole, in part or not at all.", name, source)
+	case event.Name == trace.DiskError:
+		name, _, _ := strings.Cut(cause.description, " ")
+		function, source := describeSite(t, event.Site)
+		cause.condition = fmt.Sprintf("a disk %s fails in %s", name, function)
+		cause.fix = fmt.Sprintf("Pass on the error of the %s at %s, and keep the server's state valid for a later attempt.", name, source)
+	default:
+		cause.condition = fmt.Sprintf("a %s server restarts", strings.TrimRight(t.Processes[event.Process], "0123456789-_"))
+		cause.fix = "Make each later sync resend what the server has lost, or fail. Make resent requests idempotent, and repair at the start."
+	}
+	return cause
+}
+
+// findFailedCall returns the first call that fails after the event with the index start, or nil.
+func findFailedCall(t *trace.Trace, start int32) *trace.Call {
+	for index := start; int(index) < len(t.Events); index++ {
+		if call := getEventCall(t, index); t.Events[index].Op == trace.CallEnd && call.HasFailed() {
+			return call
+		}
+	}
+	return nil
+}
+
+func (c *faultCause) replaceCause(found *report.Finding) {
+	found.Title, found.Fault, found.Fix = found.Damage+" if "+c.condition, c.description, c.fix
+	found.Assumptions = []string{assumption.None}
+}

@@ -1,0 +1,131 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	faults "lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// After a fault, a call that takes more than callTimeout of virtual time or callExchangeLimit exchanges never returns.
+const (
+	callTimeout       = time.Hour
+	callExchangeLimit = 20_000
+)
+
+// The damages of a trace.FaultConsequence. They are part of finding IDs.
+const (
+	damageHang          = "call never returns"
+	damageServerFailure = "server fails"
+	damageNextJob       = "next job fails"
+)
+
+// consequenceError ends an execution with a trace.FaultConsequence on process.
+type consequenceError struct {
+	error
+	process int32
+	damage  string
+}
+
+// faultInjector is the state of an execution that may have a fault.
+type faultInjector struct {
+	faults.Fault
+	execution faults.Execution
+	// hasHappened is whether the trace has the mark of the fault.
+	hasHappened, hasRestarted, isInNextJob bool
+	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
+	exchangeLimit int
+}
+
+// searchFaults calls search with a function that records job in this process.
+func searchFaults(ctx context.Context, job Job, search faults.SearchFunction) error {
+	if job.StartRestartableServers != nil {
+		job.startServers = job.StartRestartableServers
+	}
+	exchangeLimit := 0
+	return search(func(fault faults.Fault) (*faults.Execution, error) {
+		endpoints, err := job.startServers()
+		if err != nil {
+			return nil, err
+		}
+		r := newRecorder(endpoints, job, plan{}, nil)
+		r.fault = &faultInjector{Fault: fault, exchangeLimit: exchangeLimit}
+		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
+		r.isFurtherExecution = fault.Kind != ""
+		if err := r.runJobWithFault(ctx, job); err != nil {
+			return nil, err
+		}
+		if fault.Kind == "" {
+			exchangeLimit = exchangeLimitFactor*r.profile.exchangeCount + exchangeLimitMargin
+		}
+		r.removeFailedCalls()
+		r.trace.Workload, r.fault.execution.Trace = job.Workload, &r.trace
+		return &r.fault.execution, nil
+	})
+}
+
+func (r *recorder) runJobWithFault(ctx context.Context, job Job) error {
+	err := r.runJob(ctx, job, plan{})
+	consequence, isConsequence := errors.AsType[consequenceError](err)
+	switch {
+	case isConsequence && r.fault.hasHappened:
+		r.addFaultMark(consequence.process, trace.None, trace.FaultConsequence, consequence.Error())
+		r.trace.Events[len(r.trace.Events)-1].Path = consequence.damage
+		return nil
+	case err != nil && r.fault.hasHappened:
+		return fmt.Errorf("if %s: %w", r.trace.Execution.Description, err)
+	case err == nil && r.fault.Kind != "" && !r.fault.hasHappened:
+		return errors.New("the job is not deterministic: an execution has not reached the position of its fault")
+	}
+	return err
+}
+
+func (r *recorder) addFaultMark(process, call int32, name, description string) {
+	mark := trace.Event{Op: trace.Mark, Process: process, Call: call, Offset: trace.FaultOffset, Name: name, Data: []byte(description)}
+	r.addEvent(mark)
+}
+
+// beginFault notes the description of the fault, with the client call in progress, and returns it.
+func (r *recorder) beginFault(description string, call int32) string {
+	if call != trace.None {
+		site := r.trace.Sites[r.trace.Calls[call].Site]
+		description += fmt.Sprintf(", in the %s at %s:%d", r.trace.Calls[call].Name, site.File, site.Line)
+	}
+	r.fault.hasHappened, r.trace.Execution.Description = true, description
+	return description
+}
+
+func (r *recorder) isAfterFault() bool { return r.fault != nil && r.fault.hasHappened }
+
+// isFaultPending reports whether the execution has a fault of the given kind on process that can still happen.
+func (r *recorder) isFaultPending(kind string, process int) bool {
+	return r.fault != nil && !r.isSetup && !r.fault.hasHappened && r.fault.Kind == kind && r.fault.Process == process
+}
+
+// runNextJob runs job.RunNextJob on rank 0, after all ranks have ended.
+func (r *recorder) runNextJob(ctx context.Context, job Job) error {
+	if err := r.restartIfDue(r.fault.Process, trace.None); err != nil {
+		return err
+	}
+	first := r.ranks[0].process
+	for _, rank := range r.ranks[1:] {
+		r.addReceive(first, trace.None, r.addSend(rank.process, trace.None))
+	}
+	r.addFaultMark(first, trace.None, trace.NextJob, "")
+	r.fault.isInNextJob, r.gather = true, nil
+	var earlierCalls []Call
+	for index, call := range r.trace.Calls {
+		if !r.failedCalls[int32(index)] {
+			earlierCalls = append(earlierCalls, call)
+		}
+	}
+	return r.runRanks(ctx, 1, func(rank Rank) error {
+		if job.RunNextJob == nil {
+			return nil
+		}
+		return job.RunNextJob(rank, earlierCalls)
+	})
+}
