@@ -286,24 +286,26 @@ func (x *explorer) runTask(key string) {
 		initial := scope{checksRepeat: true, siblingCount: x.task.siblingCount, isOutermost: !x.task.assigned.isLoop()}
 		x.exploreFunction(initial, func() error { return phase.Run(x, key) }, func(runIndex int, path branch.Path, err error) {
 			if replacement, isReplaced := errors.AsType[task.ReplacementError](err); isReplaced {
-				x.addTask(x.rules.PhaseIndex, pendingTask{key: replacement.Key, condition: x.condition, siblingCount: x.task.siblingCount})
+				x.addTask(x.rules.PhaseIndex, pendingTask{key: replacement.Key, condition: x.task.condition, siblingCount: x.task.siblingCount})
 				x.scope.isCancelled, x.scope.checksRepeat = true, false
 			} else if !errors.Is(err, errRunComplete) {
 				x.taskLeaves.addPath(x.table, runIndex, path, x.describeError(err), x.mode == classMode)
 			}
 		})
 	})
+	// Each later task assumes getAssumedClass itself. In the guard of a write, it would become part of every sector that is read.
+	taskCondition := x.table.Simplify(x.task.condition)
 	siblingCount := multiplySiblings(x.task.siblingCount, x.taskSpawns.CountKeys())
 	x.taskSpawns.Drain(x.table, func(s spawn, paths guard.Guard) {
 		if !x.ownsTask(s) {
 			return
 		}
-		if condition := x.table.ExtendAtom(guard.True, x.table.Intersect(x.condition, paths)); condition != guard.False {
+		if condition := x.table.ExtendAtom(guard.True, x.table.Intersect(taskCondition, paths)); condition != guard.False {
 			x.addTask(s.phaseIndex, pendingTask{key: s.key, condition: condition, siblingCount: siblingCount})
 		}
 	})
 	// The writes follow the spawns, so that their guards can use the atom of a spawned task's condition.
-	if x.engine.CommitWrites(x.condition) && x.mode == imageMode {
+	if x.engine.CommitWrites(taskCondition) && x.mode == imageMode {
 		x.queries.shared.clearResults()
 	}
 	for _, leaf := range x.taskLeaves.takeLeaves(x.table) {
