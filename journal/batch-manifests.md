@@ -29,3 +29,9 @@ converts the state, at one log index on all replicas. Only declarations are repl
 
 That command also ends the unfinished jobs of earlier engines. Their units were the reason for the payload migrations, three unit kinds
 and `KeepsFormerFindings`.
+
+## A large input in a manifest
+
+With one commit after the last upload, one large trace delayed every job. Interim manifests with "still uploading" entries would show
+other clients a rejected input. Instead, the client starts the uploaded jobs every 250 ms without entries. They are `unlisted`, which
+counts like replaced, until the manifest names their IDs. A submission that takes under 250 ms still sends one request.

@@ -49,6 +49,15 @@ Old directories that are copied back onto a majority keep their ID. A disk from 
 loss of a majority of the disks, which the promises exclude. The simulation of such disks was removed with the term records, and the
 scenarios in `test/cases/testdata/operations` now restore with the command.
 
-A replaced machine that starts with its disk, beside empty ones at all its peers' addresses and while no present member runs, forks the
-cluster in the same way (`TestReplacedDiskAndEmptyPeersFormNoGroup`). Refusing a majority of empty disks would prevent that, but also the
-documented recovery from one surviving disk.
+## A majority of empty disks
+
+A replaced machine that started with its disk, beside empty ones at its peers' addresses, forked the cluster: to all three, that is the
+loss of two disks of three. Such a group now waits, and the recovery is `cluster restore`, which makes a new ID.
+
+A new or restored cluster also begins with one disk. Two ways to tell it apart:
+
+- That disk permits a majority of empty ones until its first commit. If it dies just then, it keeps the permission while the others work.
+- **Chosen:** empty coordinators copy it, and nobody starts Raft until each has durably given up the permission to be copied. Only a disk
+  that was replaced before the cluster ever started keeps it, like an unused founding token.
+
+The operator's copy of the revocations (`revoked-*/`) only served restores under the old authority, and is deleted.

@@ -33,15 +33,6 @@ func TestRevocationsOutlastARestore(t *testing.T) {
 			test(running)
 		})
 	}
-	copyLedgers := func(source, target string) {
-		for index := range 3 {
-			directory := w.getPath(fmt.Sprint("cluster/coordinator-", index+1)) + "/"
-			w.requireSuccess(os.RemoveAll(directory + target))
-			w.requireSuccess(os.CopyFS(directory+target, os.DirFS(directory+source)))
-		}
-	}
-	runWithCluster("founding", func(*workspace) {})
-	copyLedgers("ledger", "old")
 	runWithCluster("revocation", func(w *workspace) {
 		w.issueCredential("ada", "developer", "ada.json")
 		w.issueCredential("node-7", "coordinator", "node-7.json")
@@ -51,11 +42,6 @@ func TestRevocationsOutlastARestore(t *testing.T) {
 		w.runCommand(0, "cluster", "revoke", "ada")
 		w.runCommand(0, "nodes", "wait")
 		w.requireText(w.runCommand(5, "nodes", "--config", "node-7.json").stderr, "revoked")
-	})
-	copyLedgers("old", "ledger")
-	runWithCluster("old disks", func(w *workspace) {
-		w.runCommand(0, "nodes", "wait")
-		w.requireText(w.runCommand(5, "status", "--config", "ada.json").stderr, "revoked")
 	})
 	for index := range 3 {
 		w.requireSuccess(os.RemoveAll(w.getPath(fmt.Sprint("cluster/coordinator-", index+1))))

@@ -129,3 +129,20 @@ func TestReplacementDependsOnNeitherSpellingNorTiming(t *testing.T) {
 	w.requireText(w.runCommand(0, "status", "--batch", "night").stdout, "queued,replaced")
 	w.requireText(w.runCommand(0, "status", "--batch", "night", "--json").stdout, `"replaced_by":"`+latestID)
 }
+
+func TestLabelAndPriorityChangeNoJobID(t *testing.T) {
+	w := newWorkspace(t)
+	w.startCluster()
+	submit := []string{"submit", "in/fixed.star", "--batch", "night", "--json"}
+	labelled := w.parseReports(w.runCommand(0, append(submit, "--label=v2 é", "--priority=interactive")...).stdout, 1)[0]
+	repeated := w.parseReports(w.runCommand(0, submit...).stdout, 1)[0]
+	if repeated.JobID != labelled.JobID || repeated.Configuration.Label != "v2 é" {
+		t.Errorf("job %s has the label %q, expected that of job %s", repeated.JobID, repeated.Configuration.Label, labelled.JobID)
+	}
+	w.requireText(w.runCommand(0, "status").stdout, "v2 é")
+	reused := w.parseReports(w.runCommand(0, "submit", "in/fixed.star", "--json").stdout, 1)[0]
+	if reused.ReusedFrom != labelled.JobID || reused.Configuration.Label != "" {
+		t.Errorf("the job is reused from %q, with the label %q", reused.ReusedFrom, reused.Configuration.Label)
+	}
+	w.requireText(w.runCommand(2, append(submit, "--priority=high")...).stderr, "expected interactive or batch")
+}

@@ -167,16 +167,19 @@ func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
 		return failures
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "JOB\tNAME\tBATCH\tSTATUS\tAGE\tSTATES\tPROCESSED\tFINDINGS")
+	fmt.Fprintln(table, "JOB\tNAME\tBATCH\tSTATUS\tAGE\tSTATES\tPROCESSED\tFINDINGS\tLABEL")
 	for _, current := range jobs {
 		states, status := current.Report.States, string(current.Report.Status)
-		if current.ReplacedBy == api.Removed {
-			status += ",removed"
+		if current.ReplacedBy == api.Removed || current.ReplacedBy == api.Unlisted {
+			status += "," + current.ReplacedBy
 		} else if current.ReplacedBy != "" {
 			status += ",replaced"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", current.Report.JobID, render.EscapeText(current.Report.Name), render.EscapeText(current.Batch),
-			status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total), render.FormatShare(current.Report.GetProgress()), current.FindingCount)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", current.Report.JobID,
+			render.EscapeText(current.Report.Name), render.EscapeText(current.Batch),
+			status, time.Since(current.SubmittedAt).Round(time.Second), render.FormatCount(states.Total),
+			render.FormatShare(current.Report.GetProgress()), current.FindingCount,
+			render.EscapeText(current.Report.Configuration.Label))
 	}
 	return table.Flush()
 }

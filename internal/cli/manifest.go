@@ -51,7 +51,8 @@ func (b *manifestBuilder) getEntryPath(path string) string {
 
 // newEntry returns the entry of source with the settings of the flags. failure may be nil.
 func (b *manifestBuilder) newEntry(source input.Source, failure error) api.Entry {
-	entry := api.Entry{Path: source.Name, Settings: b.preparer.HashFlagSettings(source, b.contract)}
+	entry := api.Entry{Path: source.Name}
+	entry.Settings, entry.DeclaredSettings = b.preparer.HashFlagSettings(source, b.contract)
 	if source.Suite == "" {
 		entry.Path = b.getEntryPath(source.Path)
 	}

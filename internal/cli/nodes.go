@@ -97,9 +97,6 @@ of a rolling restart or replacement.`,
 				return err
 			}
 			defer cluster.Close()
-			if err := cluster.repeatRevocations(command.Context()); err != nil {
-				return err
-			}
 			return waitUntilRedundant(command, cluster.Client, timeout)
 		},
 	}
@@ -177,7 +174,7 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Reject the credentials of a name, or one certificate, from now on",
 		Long: `Reject all credentials that were issued to NAME in any role, present and future, or the one
 certificate with a serial number. A revocation is permanent, and leaves submitted jobs running.
-It needs an operator's credential, beside which it keeps a copy that 'nodes wait' repeats.`,
+It needs an operator's credential.`,
 		Example: "  crashcut cluster revoke alice\n  crashcut cluster revoke --serial 5f3a9c",
 		RunE: func(command *cobra.Command, names []string) error {
 			var request api.RevokeRequest
@@ -199,7 +196,7 @@ It needs an operator's credential, beside which it keeps a copy that 'nodes wait
 				return err
 			}
 			defer cluster.Close()
-			return cluster.revokeCredentials(command.Context(), request)
+			return cluster.RevokeCredentials(command.Context(), request)
 		},
 	}
 	addConfigFlag(command)

@@ -26,11 +26,12 @@ const interruptedCommitTimeout = 3 * time.Second
 
 func newSubmitCommand() *cobra.Command {
 	var (
-		inputs      inputFlags
-		options     optionFlags
-		reporting   reportFlags
-		batch, root string
-		isDetached  bool
+		inputs          inputFlags
+		options         optionFlags
+		reporting       reportFlags
+		batch, root     string
+		label, priority string
+		isDetached      bool
 	)
 	command := &cobra.Command{
 		Use:   "submit INPUT...",
@@ -42,8 +43,12 @@ func newSubmitCommand() *cobra.Command {
 			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
 				return err
 			}
+			if priority != "interactive" && priority != "batch" {
+				return fmt.Errorf("--priority is %q, expected interactive or batch", priority)
+			}
 			defer runtime.KeepAlive(make([]byte, 24<<20)) // This untouched ballast spares a typical submission all garbage collections.
 			return runWithCluster(command, reporting, func(cluster *connection, output *reporter) error {
+				cluster.JobAttributes = api.JobAttributes{Label: label, IsInteractive: priority == "interactive"}
 				cluster.StartConnecting(command.Context())
 				directory, err := cluster.GetScratchDirectory()
 				if err != nil {
@@ -85,6 +90,9 @@ func newSubmitCommand() *cobra.Command {
 	reporting.addWaitingFlags(command)
 	command.Flags().StringVar(&batch, "batch", "", "`NAME` for these jobs; repeating a submission under it makes no second job")
 	command.Flags().StringVar(&root, "root", "", "identify the inputs of --batch by their paths below `DIR`, instead of their absolute paths")
+	command.Flags().StringVar(&label, "label", "", "`TEXT` that names the build in reports, such as its commit")
+	command.Flags().StringVar(&priority, "priority", "batch",
+		"`CLASS` of the jobs: batch, or interactive to get up to half of the slots within a second")
 	addDetachFlag(command, &isDetached)
 	return command
 }
@@ -135,6 +143,9 @@ func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Sou
 	uploadContext, abortUploads := context.WithCancelCause(s.output.runContext)
 	defer abortUploads(nil)
 	jobs, failures := make([]submit.Job, len(sources)), make([]error, len(sources))
+	uploaded := make(chan api.Submission, len(sources))
+	startContext, stopStarting := context.WithCancel(uploadContext)
+	go s.StartUploadedJobs(startContext, s.batch, uploaded)
 	var uploads errgroup.Group
 	uploads.SetLimit(submit.WindowSize)
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
@@ -143,7 +154,9 @@ func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Sou
 			if s.manifest == nil {
 				err = s.submitJob(uploadContext, index, prepared, err)
 			} else if err == nil {
-				err = s.UploadBlobs(uploadContext, prepared)
+				if err = s.UploadBlobs(uploadContext, prepared); err == nil {
+					uploaded <- prepared.Submission
+				}
 			}
 			if api.HasCode(err, api.Unavailable) || api.HasCode(err, api.Forbidden) {
 				abortUploads(fmt.Errorf("not submitted: %w", api.ToError(err)))
@@ -153,6 +166,7 @@ func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Sou
 		})
 	})
 	_ = uploads.Wait() // No function returns an error.
+	stopStarting()
 	if s.manifest != nil {
 		s.commitManifest(ctx, jobs, failures)
 	}

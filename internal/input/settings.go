@@ -18,17 +18,17 @@ func (p Preparer) GetContract(ctx context.Context) string {
 
 // HashFlagSettings returns the hash of the flags that select the states of source and their verdicts. It does not read
 // the file, so an invalid input has the same result as its correction.
-func (p Preparer) HashFlagSettings(source Source, contract string) digest.Hash {
+func (p Preparer) HashFlagSettings(source Source, contract string) (withContract, withoutContract digest.Hash) {
 	metadataModel, storageModel := cmp.Or(p.Disks.MetadataModel, p.Disks.Model), cmp.Or(p.Disks.StorageModel, p.Disks.Model)
 	contract += p.Options.Faults
-	switch {
-	case source.Suite != "":
-		return hashSettings(metadataModel, storageModel, contract) // A suite varies the models that are not set.
-	case source.IsTrace():
-		return hashSettings(contract)
+	var settings []any
+	if source.Suite != "" {
+		settings = []any{metadataModel, storageModel} // A suite varies the models that are not set.
+	} else if !source.IsTrace() {
+		metadataModel, storageModel = cmp.Or(metadataModel, trace.DefaultModel), cmp.Or(storageModel, trace.DefaultModel)
+		settings = []any{source.Seed, metadataModel, storageModel, p.Disks.SectorSize}
 	}
-	metadataModel, storageModel = cmp.Or(metadataModel, trace.DefaultModel), cmp.Or(storageModel, trace.DefaultModel)
-	return hashSettings(source.Seed, metadataModel, storageModel, p.Disks.SectorSize, contract)
+	return hashSettings(append(settings, contract)...), hashSettings(settings...)
 }
 
 // HashRecordedSettings is HashFlagSettings with the flags that the trace at path was recorded with.

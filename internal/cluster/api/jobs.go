@@ -39,10 +39,21 @@ type SubmitRequest struct {
 	// their batches and sessions.
 	Session     string       `json:"session,omitempty"`
 	Submissions []Submission `json:"submissions"`
+	JobAttributes
+	// IsPreliminary starts the jobs and leaves the entries of Batch unchanged. A later manifest names these jobs.
+	IsPreliminary bool `json:"is_preliminary,omitempty"`
 	// Entries has the arguments and files of the manifest that make no job.
 	Entries []Entry `json:"entries,omitempty"`
 	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
 	EngineVersion string `json:"engine_version,omitempty"`
+}
+
+// JobAttributes are set by the submission that creates a job. They affect neither its ID nor its result.
+type JobAttributes struct {
+	// Label is the developer's name of the build.
+	Label string `json:"label,omitempty"`
+	// IsInteractive selects the scheduling class that preempts at once, for up to half of the slots.
+	IsInteractive bool `json:"is_interactive,omitempty"`
 }
 
 // Entry is an input of a batch. Path and Settings are its key, and only an entry with an equal key replaces it.
@@ -51,6 +62,8 @@ type Entry struct {
 	Path string `json:"path"`
 	// Settings is the hash of the flags that select the states and their verdicts, such as the seed and the models.
 	Settings digest.Hash `json:"settings,omitzero"`
+	// DeclaredSettings is Settings without the contract, by which a ledger of version 8 identifies a rejected input.
+	DeclaredSettings digest.Hash `json:"declared_settings,omitzero"`
 	// Error says why the input has no job. It is empty for a directory or a module, which needs none.
 	Error string `json:"error,omitempty"`
 }
@@ -64,8 +77,11 @@ type RemoveRequest struct {
 	RequestKey       string `json:"request_key"`
 }
 
-// Removed is the Job.ReplacedBy of a job whose entry has no job any more.
-const Removed = "removed"
+// The values of Job.ReplacedBy that are no job IDs.
+const (
+	Removed  = "removed"  // The job's entry has no job any more.
+	Unlisted = "unlisted" // No manifest has named the job yet; see SubmitRequest.IsPreliminary.
+)
 
 // Submission is one job to create.
 type Submission struct {

@@ -102,7 +102,7 @@ func writeLedger(dataDirectory, clusterID string, members []replication.Member, 
 	if err != nil {
 		return err
 	}
-	_, err = disk.Reset(0, members, snapshot)
+	_, err = disk.Reset(0, members, snapshot, replication.Founding)
 	return errors.Join(err, disk.ReleaseReserve(), disk.Close())
 }
 

@@ -37,8 +37,9 @@ const (
 // Client is safe for concurrent use. Its methods retry until a coordinator gives a definite answer,
 // the context ends, or RetryTimeout has passed without a working leader; the last is an api.Unavailable error.
 type Client struct {
-	// RetryTimeout may be changed before the first call.
-	RetryTimeout time.Duration
+	// RetryTimeout and JobAttributes, which apply to each submission, may be changed before the first call.
+	RetryTimeout  time.Duration
+	JobAttributes api.JobAttributes
 
 	httpClient  *http.Client
 	revocations *revocationFilter

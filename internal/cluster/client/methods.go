@@ -23,7 +23,7 @@ const (
 func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Submission) ([]api.SubmitResult, error) {
 	var results []api.SubmitResult
 	for chunk := range slices.Chunk(submissions, api.MaximumSubmissionCount) {
-		added, err := c.SubmitManifest(ctx, batch, chunk, nil)
+		added, err := c.SubmitRequest(ctx, api.SubmitRequest{Batch: batch, Submissions: chunk})
 		if err != nil {
 			return nil, err
 		}
@@ -32,16 +32,14 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 	return results, nil
 }
 
-// SubmitManifest is Submit in one commit, which also sets the entries without a job.
-func (c *Client) SubmitManifest(
-	ctx context.Context, batch string, submissions []api.Submission, entries []api.Entry,
-) ([]api.SubmitResult, error) {
-	response, err := callMethod(ctx, c, api.Submit, api.SubmitRequest{
-		Batch: batch, RequestKey: rand.Text(), Session: c.session, Submissions: submissions, Entries: entries,
-		EngineVersion: version.Engine,
-	}, 0)
-	if err == nil && len(response.Results) != len(submissions) {
-		err = api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions", len(response.Results), len(submissions))
+// SubmitRequest is Submit in one commit. It sets the fields of request that describe the client and the call.
+func (c *Client) SubmitRequest(ctx context.Context, request api.SubmitRequest) ([]api.SubmitResult, error) {
+	request.RequestKey, request.Session = rand.Text(), c.session
+	request.EngineVersion, request.JobAttributes = version.Engine, c.JobAttributes
+	response, err := callMethod(ctx, c, api.Submit, request, 0)
+	if err == nil && len(response.Results) != len(request.Submissions) {
+		err = api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions",
+			len(response.Results), len(request.Submissions))
 	}
 	return response.Results, err
 }

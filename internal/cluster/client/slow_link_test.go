@@ -72,7 +72,7 @@ func TestCallLastsWhileItsRequestIsSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New([]string{"coordinator"}, nil)
 		c.httpClient.Transport = slowUploadTransport{slowTransport{body: codec.MustMarshal(api.SubmitResponse{})}}
-		if _, err := c.SubmitManifest(t.Context(), "night", nil, make([]api.Entry, 60_000)); err != nil {
+		if _, err := c.SubmitRequest(t.Context(), api.SubmitRequest{Batch: "night", Entries: make([]api.Entry, 60_000)}); err != nil {
 			t.Error(err)
 		}
 		time.Sleep(probeTimeout)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -132,4 +133,23 @@ func TestEveryCoordinatorReadsItsOwnClientsWrites(t *testing.T) {
 			return err == nil
 		})
 	}
+}
+
+func TestMajorityOfEmptyDisksNamesTheRemedy(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.waitForLeader()
+	c.wipeNode(c.nodes[1])
+	c.wipeNode(c.nodes[2])
+	c.startNode(c.nodes[1])
+	c.startNode(c.nodes[2])
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	c.waitUntil("an empty coordinator names the remedy", func() bool {
+		_, err := api.ListBatches.Call(c.ctx, httpClient, c.nodes[1].config.Address, api.Empty{})
+		if err == nil {
+			t.Fatal("two empty disks have formed a group")
+		}
+		return strings.Contains(err.Error(), "crashcut cluster restore")
+	})
 }

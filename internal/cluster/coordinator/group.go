@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/backup"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
@@ -20,6 +21,9 @@ const (
 	warningInterval = 5 * time.Second
 )
 
+var errLostMajority = errors.New("a majority of the coordinators has no ledger; start them with their directories, " +
+	"or stop all and pass the remaining directories to 'crashcut cluster restore'")
+
 // groupDescription is what one coordinator knows of its group.
 type groupDescription struct {
 	Address string `json:"address"`
@@ -28,6 +32,7 @@ type groupDescription struct {
 	AppliedIndex uint64               `json:"applied_index"`
 	// IsUpgrading means that it has the directory of an earlier release, and no slot yet.
 	IsUpgrading bool `json:"is_upgrading"`
+	IsFounding  bool `json:"is_founding"`
 	// Peers is its sorted Config.Peers.
 	Peers []string `json:"peers"`
 }
@@ -47,6 +52,7 @@ func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, er
 	return groupDescription{
 		Address: s.config.Address, Members: members, AppliedIndex: status.AppliedIndex,
 		IsUpgrading: hasEarlierLedger && members == nil, Peers: sortAddresses(s.config.Peers),
+		IsFounding: status.Origin == replication.Founding,
 	}, nil
 }
 
@@ -95,36 +101,43 @@ func (s *Server) waitForPeers(ctx context.Context, warning string, getObstacle f
 }
 
 // discoverGroup finds the slot of a coordinator with an empty disk. It joins the group of any peer, and founds one
-// only with Config.FoundingToken.
+// only with Config.FoundingToken. It copies the initial state of a group that has not started yet.
 func (s *Server) discoverGroup(ctx context.Context, disk *replication.Disk) (replication.State, error) {
 	founders := sortAddresses(s.config.Peers)
 	var members []replication.Member
+	var isFounding bool
+	var initial backup.LedgerCopy
 	err := s.waitForPeers(ctx, "the data directory is empty; waiting for the other coordinators", func() error {
 		addresses := founders
 		if announced := s.announcedMembers.Load(); announced != nil {
 			addresses = sortAddresses(founders, replication.ListAddresses(*announced))
 		}
 		descriptions, err := s.describePeers(ctx, addresses)
-		if members = mergeDescriptions(descriptions); members != nil {
+		if members = mergeDescriptions(descriptions); members == nil {
+			return errors.Join(s.checkFounding(descriptions), err)
+		}
+		index := slices.IndexFunc(descriptions, func(d groupDescription) bool { return d.IsFounding })
+		if isFounding = index >= 0 && s.config.ReplacedAddress == ""; !isFounding || descriptions[index].AppliedIndex == 0 {
 			return nil
 		}
-		return errors.Join(s.checkFounding(descriptions), err)
+		initial, err = getLedgerCopy.callPeer(ctx, s, descriptions[index].Address, api.Empty{})
+		return err
 	})
 	if err != nil {
 		return replication.State{}, err
 	}
-	if members != nil {
-		return s.chooseSlot(members)
+	if members == nil {
+		if len(founders)%2 == 0 {
+			return replication.State{}, fmt.Errorf("the number of coordinators is %d, expected an odd number", len(founders))
+		}
+		members, isFounding = replication.NewFounders(founders), true
 	}
-	if len(founders)%2 == 0 {
-		return replication.State{}, fmt.Errorf("the number of coordinators is %d, expected an odd number", len(founders))
-	}
-	state, err := s.chooseSlot(replication.NewFounders(founders))
-	if err != nil {
+	state, err := s.chooseSlot(members)
+	if err != nil || !isFounding {
 		return state, err
 	}
-	s.config.Logger.Info("founding the cluster", "coordinators", founders)
-	return disk.Reset(state.Slot, state.Members, replication.Snapshot{})
+	s.config.Logger.Info("founding the cluster", "coordinators", replication.ListAddresses(members))
+	return disk.Reset(state.Slot, state.Members, initial.Snapshot, replication.Founding)
 }
 
 // checkFounding returns what prevents the founding of a group with the peers that have descriptions.

@@ -109,6 +109,9 @@ func (s *Server) logUnreachablePeers(ctx context.Context, _ time.Duration) {
 		return
 	}
 	status := s.getStatus()
+	if status.HasLostMajority {
+		s.config.Logger.Error("the cluster cannot start", "error", errLostMajority)
+	}
 	if status.IsJoining {
 		s.config.Logger.Warn("this replacement has not joined; the replaced coordinator must be stopped, and a majority must run with their ledgers",
 			"replaced_address", s.config.ReplacedAddress, "coordinators", status.GetAddresses())

@@ -285,6 +285,9 @@ func (s *Server) synchronizeLedger(ctx context.Context) error {
 	if replica == nil {
 		return s.getStartObstacle()
 	}
+	if replica.GetStatus().HasLostMajority {
+		return errLostMajority
+	}
 	if err := replica.Synchronize(ctx); err != nil {
 		return err
 	}

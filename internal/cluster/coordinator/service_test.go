@@ -253,3 +253,24 @@ func TestPollThatHoldsBackProgressEndsWithTheJob(t *testing.T) {
 	requireNoError(t, err)
 	requireExpectedReport(t, list.Jobs[0].Spec, list.Jobs[0].Report)
 }
+
+func TestPreliminaryJobRunsOutsideItsBatchUntilTheManifest(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	c.startWorkers(1, nil)
+	request := api.SubmitRequest{Batch: "night", Submissions: c.newSubmissions(1, 1), IsPreliminary: true}
+	results, err := c.operator.SubmitRequest(c.ctx, request)
+	requireNoError(t, err)
+	c.requireCompletion([]string{results[0].JobID})
+	query := api.JobQuery{JobSelection: api.JobSelection{Batch: "night"}}
+	if _, err := c.operator.GetJobs(c.ctx, query); !api.HasCode(err, api.NotFound) {
+		t.Errorf("the batch has the error %v before its manifest, expected %s", err, api.NotFound)
+	}
+	request.IsPreliminary = false
+	_, err = c.operator.SubmitRequest(c.ctx, request)
+	requireNoError(t, err)
+	list, err := c.operator.GetJobs(c.ctx, query)
+	if requireNoError(t, err); len(list.Jobs) != 1 || list.Jobs[0].ReplacedBy != "" || !list.Jobs[0].IsFinal() {
+		t.Errorf("the batch has the jobs %+v, expected the completed one", list.Jobs)
+	}
+}

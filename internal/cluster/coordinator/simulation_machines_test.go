@@ -56,7 +56,9 @@ func (s *simulation) addCoordinator(slot int, members []replication.Member) *sim
 		disk:       replication.State{Slot: slot, Members: members},
 	}
 	c.backups, s.hosts[c.address] = []replication.State{c.disk}, c
-	c.disk.WasCurrent = members[slot].Generation == 0 // It founds the group. The empty disk in backups does not.
+	if members[slot].Generation == 0 {
+		c.disk.Origin = replication.Founding // The empty disk in backups does not found the group.
+	}
 	c.startProcess()
 	// Each machine's clock has its own rate.
 	s.repeatEvent(replication.TickInterval/2+s.drawDuration(replication.TickInterval), func() {
@@ -251,7 +253,7 @@ func (c *simulatedCoordinator) Save(update replication.Update) error {
 		}
 	}
 	disk := &c.disk
-	disk.WasCurrent = update.WasCurrent
+	disk.Origin = update.Origin
 	disk.Members, disk.HardState, disk.Entries = slices.Clone(update.Members), update.HardState, slices.Clone(disk.Entries)
 	if update.Snapshot.Index > 0 {
 		disk.Entries = disk.Entries[min(len(disk.Entries), int(update.Snapshot.Index-disk.Snapshot.Position.Index)):]

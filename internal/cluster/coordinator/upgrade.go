@@ -30,7 +30,7 @@ func (s *Server) upgradeLedger(ctx context.Context, disk *replication.Disk) (rep
 		return replication.State{}, fmt.Errorf("%w: the members are %v", replication.ErrReplaced, addresses)
 	}
 	s.config.Logger.Info("upgrading the ledger", "origin", chosen.Origin, "position", chosen.Snapshot.Position)
-	return disk.Reset(slot, chosen.Members, chosen.Snapshot)
+	return disk.Reset(slot, chosen.Members, chosen.Snapshot, replication.Established)
 }
 
 func (s *Server) chooseLedger(ctx context.Context) (backup.LedgerCopy, error) {
@@ -58,6 +58,9 @@ func (s *Server) chooseLedger(ctx context.Context) (backup.LedgerCopy, error) {
 			return other, err
 		}
 		copies = append(copies, other)
+	}
+	if len(copies) <= len(addresses)/2 && own.Snapshot.Position.Index > 0 {
+		return own, errLostMajority
 	}
 	latest, err := backup.SelectLatest(copies)
 	if err != nil {

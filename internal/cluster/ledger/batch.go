@@ -64,9 +64,13 @@ func (l *Ledger) ensureBatch(key batchKey, now time.Time) *batch {
 
 // applyManifest sets the entries of a request whose submissions have the given results.
 func (l *Ledger) applyManifest(submit Submit, results []api.SubmitResult, now time.Time) {
-	entries := map[string]entry{}
+	entries, previous := map[string]entry{}, l.batchesByKey[batchKey{submit.Developer, submit.Request.Batch}]
 	addEntry := func(input api.Entry, jobID string) {
-		key := getEntryKey(digest.HashBytes([]byte(input.Path)), input.Settings)
+		pathHash := digest.HashBytes([]byte(input.Path))
+		if key := getEntryKey(pathHash, input.DeclaredSettings); previous != nil && previous.Entries[key].Error == declarationError {
+			entries[key] = entry{}
+		}
+		key := getEntryKey(pathHash, input.Settings)
 		if input.Path == "" {
 			key = jobID
 		}

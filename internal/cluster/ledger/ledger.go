@@ -34,6 +34,7 @@ type Job struct {
 	SubmittedAt time.Time `json:"submitted_at"`
 	FinishedAt  time.Time `json:"finished_at"`
 	ReusedFrom  string    `json:"reused_from,omitempty"`
+	api.JobAttributes
 	version8Job
 	// ReplacedBy is api.Job.ReplacedBy. That job may have expired.
 	ReplacedBy string `json:"replaced_by,omitempty"`

@@ -57,6 +57,8 @@ func (l *Ledger) NeedsMigration() bool {
 	return l.Revision > 0 && (l.Version < formatVersion || version.IsOlderEngine(l.EngineVersion))
 }
 
+const declarationError = "it was not accepted before the upgrade"
+
 // createBatches makes an entry of each current submission, and of each input that was declared and never submitted.
 func (l *Ledger) createBatches() {
 	for _, record := range l.Jobs {
@@ -79,7 +81,7 @@ func (l *Ledger) createBatches() {
 	}
 	for _, d := range l.Declarations {
 		entries := l.ensureBatch(batchKey{d.Developer, d.Batch}, time.Time{}).Entries
-		entries[getEntryKey(d.Path, d.FlagSettings)] = entry{Path: d.Name, Error: "it was not accepted before the upgrade"}
+		entries[getEntryKey(d.Path, d.FlagSettings)] = entry{Path: d.Name, Error: declarationError}
 	}
 	l.version8State, l.jobVersions = version8State{}, nil
 }
@@ -119,7 +121,7 @@ func (l *Ledger) repeatJob(record *Job, id string, now time.Time) *Job {
 	successor := &Job{
 		ID: id, Name: record.Name, Developer: record.Developer, Batch: record.Batch, Session: record.Session, Spec: record.Spec,
 		Cost: record.Cost, SubmittedAt: now, ReplacedBy: record.ReplacedBy, EngineVersion: l.EngineVersion,
-		Status: report.Queued, Tree: job.NewTree(), Revision: l.Revision,
+		Status: report.Queued, Tree: job.NewTree(), Revision: l.Revision, JobAttributes: record.JobAttributes,
 	}
 	successor.Spec.EngineVersion, successor.Spec.Continuation = l.EngineVersion, digest.Hash{}
 	l.Jobs = append(l.Jobs, successor)

@@ -65,6 +65,7 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			continue
 		}
 		summary := record.Summary
+		summary.Configuration.Label = record.Label
 		view := api.Job{
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: summary},

@@ -80,6 +80,10 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 			record := &Job{
 				ID: id, Name: submission.Name, Developer: submit.Developer, Batch: request.Batch, Session: request.Session,
 				Spec: submission.Spec, Cost: submission.Cost, SubmittedAt: now, Revision: l.Revision,
+				JobAttributes: request.JobAttributes,
+			}
+			if request.IsPreliminary {
+				record.ReplacedBy = api.Unlisted
 			}
 			if version > version3 {
 				record.EngineVersion = request.EngineVersion
@@ -101,7 +105,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 	}
 	if version <= version8 {
 		l.replaySubmit(submit, effect.Submitted, isCreated, version)
-	} else if request.Batch != "" {
+	} else if request.Batch != "" && !request.IsPreliminary {
 		l.applyManifest(submit, effect.Submitted, now)
 	}
 	return effect

@@ -42,13 +42,13 @@ var (
 
 // diskHeader is all of a State but the entries and the snapshot's data.
 type diskHeader struct {
-	Version    int       `json:"version"`
-	ClusterID  string    `json:"cluster_id"`
-	Slot       int       `json:"slot"`
-	Members    []Member  `json:"members"`
-	HardState  HardState `json:"hard_state"`
-	Snapshot   Position  `json:"snapshot"`
-	WasCurrent bool      `json:"was_current,omitempty"`
+	Version   int       `json:"version"`
+	ClusterID string    `json:"cluster_id"`
+	Slot      int       `json:"slot"`
+	Members   []Member  `json:"members"`
+	HardState HardState `json:"hard_state"`
+	Snapshot  Position  `json:"snapshot"`
+	Origin    Origin    `json:"origin,omitempty"`
 }
 
 // Disk is a Storage in a directory: a bbolt database, and one file for the snapshot that it names.
@@ -193,7 +193,7 @@ func (d *Disk) loadState() (state State, err error) {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, diskFormatVersion)
 		}
 		state = State{Slot: header.Slot, Members: header.Members, HardState: header.HardState, Snapshot: Snapshot{Position: header.Snapshot}}
-		state.ClusterID, state.WasCurrent = header.ClusterID, header.WasCurrent
+		state.ClusterID, state.Origin = header.ClusterID, header.Origin
 		return transaction.Bucket(entryBucket).ForEach(func(key, record []byte) error {
 			entry, expectedIndex := &raftpb.Entry{}, header.Snapshot.Index+uint64(len(state.Entries))+1
 			if err := decodeRecord(record, func(data []byte) error { return proto.Unmarshal(data, entry) }); err != nil {
@@ -224,17 +224,17 @@ func (d *Disk) loadState() (state State, err error) {
 func (d *Disk) DiscardAtNextSave() { d.isDiscardDue, d.snapshot = true, Position{} }
 
 // Reset atomically replaces the content with that of a member that has caught up to snapshot, and returns it.
-func (d *Disk) Reset(slot int, members []Member, snapshot Snapshot) (State, error) {
+func (d *Disk) Reset(slot int, members []Member, snapshot Snapshot, origin Origin) (State, error) {
 	if snapshot.Position.Index > 0 {
 		if err := d.WriteSnapshot(snapshot); err != nil {
 			return State{}, err
 		}
 	}
-	state := State{ClusterID: d.clusterID, Slot: slot, Members: members, Snapshot: snapshot, WasCurrent: true}
+	state := State{ClusterID: d.clusterID, Slot: slot, Members: members, Snapshot: snapshot, Origin: origin}
 	state.HardState = HardState{Term: snapshot.Position.Term, Commit: snapshot.Position.Index}
 	d.DiscardAtNextSave()
 	return state, d.Save(Update{
-		Slot: slot, Members: members, HardState: state.HardState, WasCurrent: true, Snapshot: snapshot.Position,
+		Slot: slot, Members: members, HardState: state.HardState, Origin: origin, Snapshot: snapshot.Position,
 	})
 }
 
@@ -243,13 +243,13 @@ func (d *Disk) Save(update Update) error {
 	startedAt := time.Now()
 	defer func() { d.saveDurations = [2]time.Duration{d.saveDurations[1], time.Since(startedAt)} }()
 	header := diskHeader{
-		Version:    diskFormatVersion,
-		ClusterID:  d.clusterID,
-		Slot:       update.Slot,
-		Members:    update.Members,
-		HardState:  update.HardState,
-		Snapshot:   d.snapshot,
-		WasCurrent: update.WasCurrent,
+		Version:   diskFormatVersion,
+		ClusterID: d.clusterID,
+		Slot:      update.Slot,
+		Members:   update.Members,
+		HardState: update.HardState,
+		Snapshot:  d.snapshot,
+		Origin:    update.Origin,
 	}
 	if update.Snapshot.Index > 0 {
 		header.Snapshot = update.Snapshot

@@ -86,9 +86,8 @@ type Envelope struct {
 	// IsJoining means that Members[From] may be only a request for that slot.
 	IsJoining bool `json:"is_joining,omitempty"`
 	// IsCurrent means that the sender has caught up since it started.
-	IsCurrent bool `json:"is_current"`
-	// WasCurrent is the sender's State.WasCurrent.
-	WasCurrent bool `json:"was_current,omitempty"`
+	IsCurrent bool   `json:"is_current"`
+	Origin    Origin `json:"origin,omitempty"`
 	// NeedsReply asks for an envelope in return, even an empty one.
 	NeedsReply bool `json:"needs_reply"`
 	// Messages has marshalled raftpb.Message values.

@@ -92,9 +92,8 @@ type Node struct {
 	applied Position
 	// leadingTerm is the term in which the state machine was told that it leads, or 0.
 	leadingTerm uint64
-	// wasCurrent is State.WasCurrent.
-	wasCurrent bool
-	// isUnsaved means that members, wasCurrent or log.hardState must be saved before the next envelope is sent.
+	origin      Origin
+	// isUnsaved means that members, origin or log.hardState must be saved before the next envelope is sent.
 	isUnsaved bool
 	// appliedSize is the size in bytes of the entries that were applied since the last snapshot.
 	appliedSize int
@@ -127,7 +126,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, slot: state.Slot, members: slices.Clone(state.Members), log: log, applied: state.Snapshot.Position}
-	n.wasCurrent = state.WasCurrent
+	n.origin = state.Origin
 	if n.applied.Index > 0 {
 		if err := config.StateMachine.Restore(state.Snapshot.Data); err != nil {
 			return nil, err
@@ -247,7 +246,7 @@ func (n *Node) Flush() ([]Envelope, error) {
 		if slot != n.slot && (len(envelope.Messages) > 0 || n.peers[slot].isReplyPending || n.isPeerQueryDue) {
 			envelope.From, envelope.To, envelope.Members = n.slot, slot, slices.Clone(n.members)
 			envelope.Term, envelope.Position, envelope.IsJoining = n.log.hardState.Term, n.log.getPosition(), n.isJoining()
-			envelope.IsCurrent, envelope.WasCurrent, envelope.NeedsReply = n.isCurrent, n.wasCurrent, n.isPeerQueryDue
+			envelope.IsCurrent, envelope.Origin, envelope.NeedsReply = n.isCurrent, n.origin, n.isPeerQueryDue
 			outgoing = append(outgoing, envelope)
 		}
 		n.peers[slot].isReplyPending, n.peers[slot].isNew = false, false
@@ -320,7 +319,7 @@ func (n *Node) saveReady(ready raft.Ready) error {
 
 func (n *Node) saveUpdate(update Update) error {
 	update.Slot, update.Members, update.HardState = n.slot, n.members, n.log.hardState
-	update.WasCurrent, n.isUnsaved = n.wasCurrent, false
+	update.Origin, n.isUnsaved = n.origin, false
 	return n.config.Storage.Save(update)
 }
 

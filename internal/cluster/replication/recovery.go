@@ -20,10 +20,14 @@ import (
 //
 // When its own log reaches the recovery position, the node has caught up and is an ordinary member again. After a
 // restart of all members, the one with the longest log is at its recovery position at once, and is elected.
+//
+// A majority of the disks must be intact, because a minority may be the machines that the group has replaced. A new
+// cluster has that majority because its coordinators copy a Founding disk. No node starts Raft while a disk is Founding.
 type recovery struct {
 	recoveryPosition Position
 	isCurrent        bool
 	isPeerQueryDue   bool
+	hasLostMajority  bool
 	// caughtUpTick is when isCurrent was set.
 	caughtUpTick int
 	// foreignTerm is the term in which Raft was started, or a later one whose leader has sent an empty entry, as earlier releases do.
@@ -92,9 +96,19 @@ func (n *Node) evaluatePeerReports() error {
 	reporters := slices.DeleteFunc(slices.Clone(n.peers), func(p peer) bool { return hasNoReport(p) || !p.report.IsCurrent })
 	if len(reporters) <= len(n.members)/2 {
 		reporters = slices.DeleteFunc(slices.Clone(n.peers), hasNoReport)
-		if len(reporters) < len(n.members)-1 && !n.canWaiveOtherReports(reporters) {
+		waivedCount := len(n.peers) - len(slices.DeleteFunc(slices.Clone(n.peers), n.isReportWaived))
+		if len(reporters)+waivedCount < len(n.members)-1 {
 			return nil
 		}
+	}
+	if n.hasLostMajority = n.countIntactDisks(reporters) <= len(n.members)/2; n.hasLostMajority {
+		return nil
+	}
+	if n.origin == Founding {
+		n.origin, n.isUnsaved, n.isPeerQueryDue = Established, true, true
+	}
+	if slices.ContainsFunc(reporters, func(p peer) bool { return p.report.Origin == Founding }) {
+		return nil
 	}
 	var term uint64
 	var recoveryPosition Position
@@ -112,6 +126,17 @@ func (n *Node) evaluatePeerReports() error {
 		n.recoveryPosition = recoveryPosition
 	}
 	return nil
+}
+
+// countIntactDisks counts those among the node and reporters that show no loss.
+func (n *Node) countIntactDisks(reporters []peer) (count int) {
+	own := peer{report: &Envelope{Origin: n.origin, Position: n.log.getPosition()}}
+	for _, p := range append(slices.Clip(reporters), own) {
+		if p.report.Origin != Emptied || p.report.Position.Index > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
@@ -157,7 +182,7 @@ func (n *Node) isUnsafeVoteRequest(message *raftpb.Message) bool {
 func (n *Node) checkCaughtUp() {
 	if !n.isCurrent && n.raft != nil && !n.log.getPosition().isBefore(n.recoveryPosition) {
 		n.isCurrent, n.caughtUpTick = true, n.tick
-		n.wasCurrent, n.isUnsaved = true, n.isUnsaved || !n.wasCurrent
+		n.origin, n.isUnsaved = Established, n.isUnsaved || n.origin != Established
 		n.config.Logger.Info("caught up with the other coordinators", "position", n.log.getPosition())
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -46,6 +47,7 @@ func newTestNode(t *testing.T, state State) *Node {
 
 // exchangeMessage delivers envelope with message, if not nil, and returns the Raft messages that result.
 func exchangeMessage(t *testing.T, node *Node, envelope Envelope, message *raftpb.Message) (replies []*raftpb.Message) {
+	envelope.Origin = cmp.Or(envelope.Origin, Established)
 	if envelope.Members == nil {
 		envelope.Members = slices.Clone(node.members)
 	}

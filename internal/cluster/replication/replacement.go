@@ -14,7 +14,7 @@ import (
 //  2. The leader proposes the request if the slot's occupant has been silent for replacementSilenceTicks. Applying the
 //     entry changes the slot. The replacement then joins like any member with an empty disk (see recovery.go).
 //  3. A starting member may need the report of that occupant before there can be a leader. The request declares that disk
-//     lost, so it waives the report while it is repeated, unless a majority of the disks would then be lost.
+//     lost, so it waives the report while it is repeated.
 //  4. A member that lacks the entry learns of it from any envelope, because a cluster ID has only one history.
 
 const (
@@ -72,22 +72,6 @@ func (n *Node) handleReplacementRequest(envelope *Envelope) error {
 }
 
 func (n *Node) isReportWaived(p peer) bool { return n.tick < p.waiverEndTick }
-
-// canWaiveOtherReports reports whether each peer outside reporters is being replaced, and a majority of the disks shows no loss.
-func (n *Node) canWaiveOtherReports(reporters []peer) bool {
-	waivedCount, intactCount := 0, 0
-	if n.wasCurrent || n.log.getPosition().Index > 0 {
-		intactCount++
-	}
-	for _, peer := range n.peers {
-		if n.isReportWaived(peer) {
-			waivedCount++
-		} else if peer.report != nil && (peer.report.WasCurrent || peer.report.Position.Index > 0) {
-			intactCount++
-		}
-	}
-	return len(reporters)+waivedCount == len(n.members)-1 && intactCount > len(n.members)/2
-}
 
 // applyReplacement returns members after an encoded replacementEntry, which has no effect if an earlier entry has
 // taken its Generation. It does not modify members.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // testGroup has the nodes by address. Each address is one letter.
@@ -22,7 +20,7 @@ func newTestGroup(t *testing.T, addresses string) *testGroup {
 		members = append(members, Member{Address: string(address)})
 	}
 	for slot, member := range members {
-		g.nodes[member.Address] = newTestNode(t, State{Slot: slot, Members: members})
+		g.nodes[member.Address] = newTestNode(t, State{Slot: slot, Members: members, Origin: Founding})
 	}
 	g.runTicks(addresses, electionTicks)
 	return g
@@ -141,7 +139,7 @@ func TestReplacementJoinsBesideAFounderWithoutEntries(t *testing.T) {
 	directory := t.TempDir()
 	disk, _, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(disk.Save(Update{Slot: 1, Members: g.nodes["B"].members, WasCurrent: true}), disk.Close()))
+	requireNoError(t, errors.Join(disk.Save(Update{Slot: 1, Members: g.nodes["B"].members, Origin: Established}), disk.Close()))
 	disk, state, err := OpenDisk(directory, "cluster")
 	requireNoError(t, err)
 	defer disk.Close()
@@ -192,7 +190,7 @@ func TestBackupRejoinsAtAReusedAddress(t *testing.T) {
 	g.requireMembers("ADE", "ADE")
 }
 
-// To A, B and C, this is the recovery of a group that has lost two of its three disks.
+// A, B and C cannot tell this from the loss of two of their three disks.
 func TestReplacedDiskAndEmptyPeersFormNoGroup(t *testing.T) {
 	g := newTestGroup(t, "ABC")
 	founders := slices.Clone(g.nodes["B"].members)
@@ -204,9 +202,18 @@ func TestReplacedDiskAndEmptyPeersFormNoGroup(t *testing.T) {
 	g.nodes["C"] = newTestNode(t, State{Slot: 2, Members: founders})
 	g.restartNodes("B")
 	g.runTicks("ABC", 10*electionTicks)
-	var violation error
-	if g.nodes["A"].isCurrent {
-		violation = errors.New("A has caught up with the disk of a replaced member")
+	if status := g.nodes["A"].GetStatus(); g.nodes["A"].raft != nil || !status.HasLostMajority {
+		t.Errorf("A has joined the disk of a replaced member, with the status %+v", status)
 	}
-	testutil.ExpectKnownBug(t, "a replaced disk and its emptied peers fork the cluster", violation)
+}
+
+func TestNoNodeStartsBesideAFoundingDisk(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3), Origin: Founding})
+	exchangeMessage(t, node, Envelope{From: 1}, nil)
+	if exchangeMessage(t, node, Envelope{From: 2, Origin: Founding}, nil); node.raft != nil || node.origin != Established {
+		t.Fatalf("the node has started Raft, or has the origin %d", node.origin)
+	}
+	if exchangeMessage(t, node, Envelope{From: 2}, nil); node.raft == nil {
+		t.Error("the node waits although all disks are established")
+	}
 }

@@ -60,7 +60,7 @@ func startSlowGroup(t *testing.T, slotCount int, getBandwidth func(Envelope) int
 	}
 	for slot := range members {
 		replica, err := NewReplica(Config{
-			State: State{Slot: slot, Members: members, WasCurrent: true}, Storage: nullMachine{}, StateMachine: nullMachine{},
+			State: State{Slot: slot, Members: members, Origin: Established}, Storage: nullMachine{}, StateMachine: nullMachine{},
 			Nonce: uint64(slot + 1), SnapshotThreshold: 1 << 30, Logger: slog.New(slog.DiscardHandler),
 		}, transport)
 		requireNoError(t, err)

@@ -20,6 +20,9 @@ type Status struct {
 	AppliedIndex uint64
 	// IsJoining means that the node is a replacement that the group may not have committed yet.
 	IsJoining bool
+	Origin    Origin
+	// HasLostMajority means that the node waits because most disks are empty or declared lost.
+	HasLostMajority bool
 	// Members is indexed by slot.
 	Members []MemberStatus
 }
@@ -50,7 +53,7 @@ func (s Status) hasSender(envelope Envelope) bool {
 // GetStatus returns the node's view as of the last Flush.
 func (n *Node) GetStatus() Status {
 	status := Status{Slot: n.slot, Term: n.log.hardState.Term, AppliedIndex: n.applied.Index, Members: make([]MemberStatus, len(n.members))}
-	status.IsJoining = n.isJoining()
+	status.IsJoining, status.Origin, status.HasLostMajority = n.isJoining(), n.origin, n.hasLostMajority && !n.isCurrent
 	leaderSlot := -1
 	if n.raft != nil {
 		leaderSlot = toSlot(n.raft.BasicStatus().Lead)

@@ -31,13 +31,23 @@ type HardState struct {
 	Commit uint64 `json:"commit"`
 }
 
+// Origin says how a disk has obtained its log.
+type Origin int
+
+// The origins. With any but Emptied, the log may be empty without a loss.
+const (
+	Emptied Origin = iota // The disk has joined an existing group, and has never caught up.
+	// Founding means that the disk has the initial state of a new cluster, which empty coordinators may copy.
+	Founding
+	Established
+)
+
 // Update is one atomic change of a Storage, applied in the order of its fields.
 type Update struct {
 	Slot      int
 	Members   []Member
 	HardState HardState
-	// WasCurrent is State.WasCurrent.
-	WasCurrent bool
+	Origin    Origin
 	// Snapshot, unless its index is 0, names a written snapshot, which replaces the entries up to it.
 	Snapshot Position
 	// DiscardsLog removes the entries after Snapshot too.
@@ -54,8 +64,7 @@ type State struct {
 	Members   []Member
 	HardState HardState
 	Snapshot  Snapshot
-	// WasCurrent means that this disk has founded the group or has once caught up. Its log may be empty without a loss.
-	WasCurrent bool
+	Origin    Origin
 	// Entries directly follow Snapshot.
 	Entries []*raftpb.Entry
 }

@@ -3,9 +3,13 @@ package submit
 import (
 	"context"
 	"slices"
+	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 )
+
+// preliminaryInterval is the longest time that an uploaded job of a manifest waits for the other uploads.
+const preliminaryInterval = 250 * time.Millisecond
 
 // Job is a submission with the blobs that its spec names.
 type Job struct {
@@ -26,7 +30,8 @@ func (s *Submitter) SubmitManifest(ctx context.Context, batch string, manifest M
 	for index, uploaded := range manifest.Jobs {
 		submissions[index] = uploaded.Submission
 	}
-	results, err := s.connection.SubmitManifest(ctx, batch, submissions, manifest.Entries)
+	request := api.SubmitRequest{Batch: batch, Submissions: submissions, Entries: manifest.Entries}
+	results, err := s.connection.SubmitRequest(ctx, request)
 	if err != nil || !slices.ContainsFunc(results, isBlobMissing) {
 		return results, err
 	}
@@ -36,5 +41,24 @@ func (s *Submitter) SubmitManifest(ctx context.Context, batch string, manifest M
 			break // The remaining results name their missing blobs.
 		}
 	}
-	return s.connection.SubmitManifest(ctx, batch, submissions, manifest.Entries)
+	return s.connection.SubmitRequest(ctx, request)
+}
+
+// StartUploadedJobs periodically starts the jobs in the buffer of uploaded, until ctx ends. They join batch only through
+// SubmitManifest, which also reports their errors.
+func (s *Submitter) StartUploadedJobs(ctx context.Context, batch string, uploaded <-chan api.Submission) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(preliminaryInterval):
+		}
+		request := api.SubmitRequest{Batch: batch, IsPreliminary: true}
+		for range len(uploaded) {
+			request.Submissions = append(request.Submissions, <-uploaded)
+		}
+		if len(request.Submissions) > 0 {
+			_, _ = s.connection.SubmitRequest(ctx, request)
+		}
+	}
 }

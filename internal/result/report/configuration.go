@@ -9,6 +9,8 @@ type Configuration struct {
 	Target        string `json:"target,omitempty"`
 	Engine        string `json:"engine,omitempty"`
 	EngineVersion string `json:"engine_version,omitempty"`
+	// Label is the value of submit --label. No verdict depends on it, and only the coordinator sets it.
+	Label string `json:"label,omitempty"`
 	// Seed is decimal. It is empty in the reports of releases that recorded neither it nor ExecutionLimit.
 	Seed string `json:"seed,omitempty"`
 	// ExecutionLimit is the value of --executions, or 0 for the default.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# After an upgrade, the report of a batch says to submit its rejected input again, but that does not clear the entry.
-# known-bug
+# After an upgrade, the report of a batch says to submit its rejected input again, which clears the entry.
 # requires: git go
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
