@@ -62,7 +62,7 @@ To replace a dead machine at a new address, start a coordinator there with --rep
 			return wrapServiceError(coordinator.Run(command.Context(), listener, config))
 		},
 	}
-	options.addFlags(command, "")
+	options.addFlags(command, false)
 	flags, defaults := command.Flags(), coordinator.DefaultLimits
 	flags.StringSliceVar(&config.Peers, "peers", nil, "`HOST:PORT,...` of all coordinators (default: those in --credentials)")
 	flags.StringVar(&config.ReplacedAddress, "replace", "", "take over from the dead coordinator at `HOST:PORT`")

@@ -19,17 +19,19 @@ type nodeOptions struct {
 	isVerbose                     bool
 }
 
-// addFlags adds the flags to command. If defaultAddress is empty, --address is required.
-func (o *nodeOptions) addFlags(command *cobra.Command, defaultAddress string) {
+// addFlags adds the flags to command.
+func (o *nodeOptions) addFlags(command *cobra.Command, isWorker bool) {
 	flags := command.Flags()
 	flags.StringVar(&o.credentialPath, "credentials", "", "`FILE` from 'crashcut cluster init'")
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "`DIR` for this node's data")
-	flags.StringVar(&o.address, "address", defaultAddress, "`HOST:PORT` at which other nodes reach this one")
+	flags.StringVar(&o.address, "address", "", "`HOST:PORT` at which other nodes reach this one")
 	flags.StringVar(&o.listenAddress, "listen", "", "`HOST:PORT` to listen on (default: --address)")
 	flags.BoolVar(&o.isVerbose, "verbose", false, "write debug messages to the log")
-	requireFlags(command, "credentials", "data-directory")
-	if defaultAddress == "" {
-		requireFlags(command, "address")
+	if requireFlags(command, "credentials"); isWorker {
+		flags.Lookup("data-directory").Usage += " (default: a new one in $TMPDIR, which is removed at the end)"
+		flags.Lookup("address").Usage += " (default: a free port of the interface that reaches the coordinators)"
+	} else {
+		requireFlags(command, "data-directory", "address")
 	}
 }
 

@@ -61,10 +61,11 @@ func printNodes(output io.Writer, nodes api.NodeList) error {
 	for _, node := range nodes.StorageNodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", render.EscapeText(node.Address), node.State, describeBlobs(node.Blobs))
 	}
-	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tLAST FAULT")
+	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tENGINE\tLAST FAULT")
 	for _, worker := range nodes.Workers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
-			min(len(worker.Running), worker.SlotCount), worker.SlotCount, worker.BlobCount, cmp.Or(render.EscapeText(worker.Fault), "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%s\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
+			min(len(worker.Running), worker.SlotCount), worker.SlotCount, worker.BlobCount, render.EscapeText(worker.EngineVersion),
+			cmp.Or(render.EscapeText(worker.Fault), "-"))
 	}
 	if len(nodes.LostWorkers) > 0 {
 		fmt.Fprintln(table, "\nLOST WORKER\tADDRESS\tSTATE\tLOST\tUNITS RETRIED")

@@ -17,8 +17,7 @@ func newStorageCommand() *cobra.Command {
 		Use:   "storage --credentials FILE --data-directory DIR --address HOST:PORT",
 		Short: "Run one additional storage node of a cluster",
 		Long: `Run a node that stores a share of the traces and targets. The coordinators store blobs too, so a
-cluster needs storage nodes only if the coordinators' disks or network links are too small.
-One copy of each blob stays on a coordinator, so a backup needs only the coordinators' directories.`,
+cluster needs storage nodes only if the coordinators' disks or network links are too small.`,
 		Example: "  crashcut storage --credentials coordinator.json --data-directory /var/lib/crashcut --address storage1:7402",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,6 +41,6 @@ One copy of each blob stays on a coordinator, so a backup needs only the coordin
 				Listener: listener, DataDirectory: options.dataDirectory, Logger: options.newLogger(command)}))
 		},
 	}
-	options.addFlags(command, "")
+	options.addFlags(command, false)
 	return command
 }

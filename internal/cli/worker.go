@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job/analysis"
+	"lakemoor.example/crashcut/internal/job/execution"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -64,7 +66,7 @@ func newWorkerCommand() *cobra.Command {
 	var config worker.Config
 	var reserveMebibytes uint32
 	command := &cobra.Command{
-		Use:   "worker --credentials FILE --data-directory DIR",
+		Use:   "worker --credentials FILE",
 		Short: "Run one worker of a cluster",
 		Long: `Run one worker. It leases units from the coordinators that the credential names, and exchanges blobs
 and shared table entries with other workers at --address. On SIGTERM it stops leasing and finishes its units.`,
@@ -74,6 +76,9 @@ and shared table entries with other workers at --address. On SIGTERM it stops le
 			if err := options.validateFlags(); err != nil {
 				return err
 			}
+			if config.IdleTimeout < 0 {
+				return fmt.Errorf("--idle-timeout is %s, expected a positive duration", config.IdleTimeout)
+			}
 			config.ReserveBytes = int(reserveMebibytes) << 20
 			if !command.Flags().Changed("memory-reserve") && !command.Flags().Changed("slots") {
 				config.ReserveBytes = worker.GetDefaultReserveBytes()
@@ -81,18 +86,32 @@ and shared table entries with other workers at --address. On SIGTERM it stops le
 			return runWorker(command, nodeFlags, options, config)
 		},
 	}
-	nodeFlags.addFlags(command, "127.0.0.1:0")
+	nodeFlags.addFlags(command, true)
 	command.Flags().AddFlagSet(options.newFlagSet(runtime.GOMAXPROCS(0)))
 	command.Flags().StringVar(&config.Name, "name", "", "name that is unique in the cluster (default: from the host name and the data directory)")
 	command.Flags().Uint32Var(&reserveMebibytes, "memory-reserve", 0,
 		"`MiB` that stay resident for the next units (default: 1024, up to a quarter of the memory; 0 with --slots)")
 	command.Flags().DurationVar(&config.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "time that running units may take after SIGTERM")
+	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", 0, "exit after `DURATION` without a unit (default: never)")
 	return command
 }
 
 func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOptions, config worker.Config) (err error) {
 	if config.Credential, err = readNodeCredential(nodeFlags.credentialPath, credentials.Worker); err != nil {
 		return err
+	}
+	if nodeFlags.address == "" {
+		if nodeFlags.address, err = findLocalAddress(config.Credential.Coordinators); err != nil {
+			return err
+		}
+	}
+	if nodeFlags.dataDirectory == "" {
+		temporary, err := execution.CreateScratchRoot(os.TempDir())
+		if err != nil {
+			return err
+		}
+		defer temporary.Close()
+		nodeFlags.dataDirectory = filepath.Join(temporary.Path, "data")
 	}
 	if config.DataDirectory, err = filepath.Abs(nodeFlags.dataDirectory); err != nil {
 		return err
@@ -121,4 +140,25 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	// keeps heartbeats and shared table requests from waiting behind the units.
 	runtime.GOMAXPROCS(config.SlotCount + 1)
 	return wrapServiceError(worker.Run(command.Context(), config))
+}
+
+// findLocalAddress returns port 0 at the source address of the route to one of coordinators. It sends them no packet.
+func findLocalAddress(coordinators []string) (address string, failures error) {
+	for _, coordinator := range coordinators {
+		connection, err := net.Dial("udp", coordinator)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		source := connection.LocalAddr().(*net.UDPAddr).IP
+		_ = connection.Close() // Nothing was written.
+		// A coordinator on this machine may resolve to the loopback interface, although the others do not.
+		if address = net.JoinHostPort(source.String(), "0"); !source.IsLoopback() {
+			break
+		}
+	}
+	if address == "" {
+		return "", fmt.Errorf("no route to a coordinator gives a default for --address: %w", failures)
+	}
+	return address, nil
 }

@@ -35,7 +35,10 @@ var brokenBuilds = []struct {
 	},
 	{"votes with an empty disk", []overlay.Edit{{
 		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
-		Old: "len(reporters) < len(n.members)-1", New: "len(reporters) == 0",
+		Old: "len(reporters)+waivedCount < len(n.members)-1", New: "len(reporters) == 0",
+	}, {
+		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
+		Old: "n.countIntactDisks(reporters) <= len(n.members)/2", New: "false",
 	}}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
 	{"drops what it refuses", []overlay.Edit{{
 		File: "internal/cluster/ledger/submit.go", Function: "addJob", Old: "return refusal", New: "return nil",

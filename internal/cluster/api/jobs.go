@@ -44,7 +44,7 @@ type SubmitRequest struct {
 	IsPreliminary bool `json:"is_preliminary,omitempty"`
 	// Entries has the arguments and files of the manifest that make no job.
 	Entries []Entry `json:"entries,omitempty"`
-	// EngineVersion is the client's version.Engine. An older client would accept a target with an older engine.
+	// EngineVersion is the client's version.Engine. Only workers with that engine run the jobs.
 	EngineVersion string `json:"engine_version,omitempty"`
 }
 

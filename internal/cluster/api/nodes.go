@@ -37,10 +37,12 @@ type VerifyRequest struct {
 
 // NodeList is the leader's view of the cluster.
 type NodeList struct {
-	ClusterID    string        `json:"cluster_id"`
-	Coordinators []Coordinator `json:"coordinators"`
-	StorageNodes []StorageNode `json:"storage_nodes,omitempty"`
-	// Workers has the live workers, and LostWorkers those that have recently stopped or restarted.
+	ClusterID string `json:"cluster_id"`
+	// EngineVersion is the latest one that all coordinators support.
+	EngineVersion string        `json:"engine_version"`
+	Coordinators  []Coordinator `json:"coordinators"`
+	StorageNodes  []StorageNode `json:"storage_nodes,omitempty"`
+	// Workers has the live workers, and LostWorkers those that have recently died or restarted.
 	Workers     []Worker `json:"workers"`
 	LostWorkers []Worker `json:"lost_workers,omitempty"`
 	// JobNames maps the ID of each retained job in a Worker.Running to its name.
@@ -67,6 +69,7 @@ const (
 	WorkerSuspended NodeState = "suspended" // The worker gets no units because of Worker.Fault.
 	WorkerLost      NodeState = "lost"
 	WorkerReturned  NodeState = "returned" // A lost worker is live again.
+	WorkerStopped   NodeState = "stopped"  // The worker has returned its units and left. It is not listed.
 )
 
 // StorageNode is a node that keeps a share of the blobs.
@@ -137,6 +140,10 @@ type Worker struct {
 	IsDraining   bool          `json:"is_draining"`
 	BlobCount    int           `json:"blob_count"`
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
+	// Incarnation and EngineVersion are those of the WorkerState.
+	Incarnation   uint64    `json:"incarnation,omitempty"`
+	EngineVersion string    `json:"engine_version,omitempty"`
+	LostAt        time.Time `json:"lost_at,omitzero"`
 }
 
 // PeerList is what a node needs to reach and authorize its peers.
@@ -147,8 +154,6 @@ type PeerList struct {
 	Coordinators []string `json:"coordinators"`
 	// Incarnations has WorkerState.Incarnation of each live worker. Version does not cover it.
 	Incarnations []uint64 `json:"incarnations,omitempty"`
-	// KnownWorkers has the live and then the lost workers, in the answer to a coordinator. Version does not cover it.
-	KnownWorkers []Worker `json:"known_workers,omitempty"`
 	// Revoked has the keys of all RevokeRequests.
 	Revoked []string `json:"revoked,omitempty"`
 }

@@ -19,6 +19,10 @@ var (
 // HeartbeatInterval is the period of a worker's heartbeats, whether it is busy or idle.
 const HeartbeatInterval = time.Second
 
+// BusyHeartbeatInterval replaces HeartbeatInterval while all slots of a worker keep their units, so that it learns of
+// a preemption sooner. Such a worker makes no other call.
+const BusyHeartbeatInterval = HeartbeatInterval / 4
+
 // QueueTimeout is the time after which a worker returns a unit that still waits for a slot, by no longer listing it.
 const QueueTimeout = 400 * time.Millisecond
 
@@ -43,6 +47,10 @@ type WorkerState struct {
 	// Address is the host and port on which the worker serves its peers.
 	Address   string `json:"address"`
 	SlotCount int    `json:"slot_count"`
+	// EngineVersion is version.Engine of the worker, which runs only the jobs of that engine.
+	EngineVersion string `json:"engine_version,omitempty"`
+	// HasStopped marks the last heartbeat of a process. Its units are granted again at once, and count no loss.
+	HasStopped bool `json:"has_stopped,omitempty"`
 	// Fault, if not empty, is why the worker can execute no unit now.
 	Fault string `json:"fault,omitempty"`
 	// FreeScratchBytes is the scratch space that a unit could use now.
@@ -69,8 +77,6 @@ type LeaseRequest struct {
 	QueueCount int `json:"queue_count,omitempty"`
 	// Wait is how long the leader holds back an empty answer, at most MaximumWait.
 	Wait time.Duration `json:"wait"`
-	// EngineVersion is version.Engine of the worker.
-	EngineVersion string `json:"engine_version,omitempty"`
 }
 
 // LeaseResponse has at most UnitCount plus QueueCount grants.

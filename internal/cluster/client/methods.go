@@ -112,12 +112,13 @@ func (c *Client) Resume(ctx context.Context, selection api.JobSelection) (api.Jo
 
 // LeaseUnits waits for units. It returns none if request.Wait passes first.
 func (c *Client) LeaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
-	request.EngineVersion = version.Engine
+	request.Worker.EngineVersion = version.Engine
 	return callMethod(ctx, c, api.Lease, request, request.Wait)
 }
 
 // SendHeartbeat renews a worker's leases, or announces them to a new leader.
 func (c *Client) SendHeartbeat(ctx context.Context, state api.WorkerState) (api.HeartbeatResponse, error) {
+	state.EngineVersion = version.Engine
 	response, err := callMethod(ctx, c, api.Heartbeat, state, 0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

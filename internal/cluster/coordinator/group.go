@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/backup"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
@@ -33,6 +34,8 @@ type groupDescription struct {
 	// IsUpgrading means that it has the directory of an earlier release, and no slot yet.
 	IsUpgrading bool `json:"is_upgrading"`
 	IsFounding  bool `json:"is_founding"`
+	// Release is its ledger.LatestRelease.
+	Release ledger.Release `json:"release"`
 	// Peers is its sorted Config.Peers.
 	Peers []string `json:"peers"`
 }
@@ -52,7 +55,7 @@ func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, er
 	return groupDescription{
 		Address: s.config.Address, Members: members, AppliedIndex: status.AppliedIndex,
 		IsUpgrading: hasEarlierLedger && members == nil, Peers: sortAddresses(s.config.Peers),
-		IsFounding: status.Origin == replication.Founding,
+		IsFounding: status.Origin == replication.Founding, Release: ledger.LatestRelease,
 	}, nil
 }
 

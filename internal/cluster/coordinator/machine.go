@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
 )
@@ -16,11 +15,10 @@ type machine struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	// isLeading and revokedKeys are copies from state that every request reads, without waiting for mutex.
+	// isLeading, revokedKeys and release are copies from state that every request reads, without waiting for mutex.
 	isLeading   atomic.Bool
 	revokedKeys atomic.Pointer[map[string]bool]
-	// isMigrated is whether the latest applied command has left a ledger that needs no migration.
-	isMigrated atomic.Bool
+	release     atomic.Pointer[ledger.Release]
 
 	watchers jobWatchers
 
@@ -32,12 +30,15 @@ type machine struct {
 
 func newMachine(logger *slog.Logger, metrics *metrics) *machine {
 	m := &machine{logger: logger, metrics: metrics, state: scheduler.NewMachine()}
-	m.copyRevokedKeys()
+	m.copyLedgerFields()
 	return m
 }
 
-// copyRevokedKeys requires m.mutex. The ledger only adds keys.
-func (m *machine) copyRevokedKeys() {
+// copyLedgerFields requires m.mutex. The ledger only adds revoked keys.
+func (m *machine) copyLedgerFields() {
+	if copied := m.release.Load(); copied == nil || *copied != m.state.Ledger.Release {
+		m.release.Store(new(m.state.Ledger.Release))
+	}
 	if copied := m.revokedKeys.Load(); copied == nil || len(*copied) != len(m.state.Ledger.Revoked) {
 		m.revokedKeys.Store(new(maps.Clone(m.state.Ledger.Revoked)))
 	}
@@ -61,8 +62,7 @@ func (m *machine) RunExclusively(apply func() error) error {
 // Apply implements replication.StateMachine.
 func (m *machine) Apply(index uint64, command []byte) (any, error) {
 	result, err := m.state.Apply(index, command)
-	m.copyRevokedKeys()
-	m.isMigrated.Store(!m.state.Ledger.NeedsMigration())
+	m.copyLedgerFields()
 	effect, _ := result.(ledger.Effect)
 	for _, record := range effect.Finished {
 		m.watchers.notifyWatchers(record.ID)
@@ -85,7 +85,7 @@ func (m *machine) Capture() func() ([]byte, error) { return readLedger(m, (*ledg
 func (m *machine) Restore(snapshot []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	defer m.copyRevokedKeys()
+	defer m.copyLedgerFields()
 	return m.state.Restore(snapshot)
 }
 
@@ -96,12 +96,6 @@ func (m *machine) SetLeading(isLeading bool) {
 	defer m.mutex.Unlock()
 	m.state.SetLeading(isLeading)
 	m.isLeading.Store(isLeading)
-}
-
-func (m *machine) setKnownWorkers(workers []api.Worker) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.state.KnownWorkers = workers
 }
 
 // readLedger returns the result of read, which must not keep the ledger.

@@ -41,6 +41,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 		})
 	}
 	repeat(schedulerInterval, s.advanceScheduler)
+	repeat(schedulerInterval, s.raiseRelease)
 	repeat(min(retentionInterval, max(s.config.Retention/agingStepCount, schedulerInterval)), s.expireJobs)
 	repeat(warningInterval, s.logUnreachablePeers)
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
@@ -59,12 +60,9 @@ func (s *Server) keepPeersConnected(ctx context.Context, _ time.Duration) {
 }
 
 // removeDeadSources keeps the blob service from directing downloads to workers that the leader has lost.
-// A follower also stores the leader's workers, so that it can list the lost ones if it is elected.
 func (s *Server) removeDeadSources(ctx context.Context, _ time.Duration) {
 	if peers, err := callLeader(ctx, s, api.ListPeers, s.listPeers); err == nil {
 		s.blobs.RetainSources(peers.Incarnations)
-		s.machine.setKnownWorkers(peers.KnownWorkers)
-		s.saveKnownWorkers(peers.KnownWorkers)
 	}
 }
 

@@ -13,7 +13,11 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
 )
 
-const forwardTimeout = 5 * time.Second
+const (
+	forwardTimeout = 5 * time.Second
+	// lostWorkerRetention is the time for which a lost worker is listed: one night.
+	lostWorkerRetention = 16 * time.Hour
+)
 
 func (s *Server) getLeader(context.Context, api.Empty) (api.Leader, error) {
 	status := s.getStatus()
@@ -41,9 +45,6 @@ func (s *Server) listPeers(ctx context.Context, _ api.Empty) (peers api.PeerList
 		}
 		if getCaller(ctx).Role != credentials.Worker {
 			peers.Incarnations = current.ListIncarnations()
-		}
-		if role := getCaller(ctx).Role; role == credentials.Coordinator || role == "" { // The leader's own call has no caller.
-			peers.KnownWorkers = current.ListKnownWorkers()
 		}
 		return nil
 	})
@@ -81,9 +82,13 @@ func (s *Server) verifyNodes(ctx context.Context, request api.VerifyRequest) (no
 	if err != nil {
 		return nodes, err
 	}
+	for index := range nodes.LostWorkers {
+		nodes.LostWorkers[index].HeartbeatAge += max(time.Since(nodes.LostWorkers[index].LostAt), 0)
+	}
+	nodes.LostWorkers = slices.DeleteFunc(nodes.LostWorkers, func(w api.Worker) bool { return w.HeartbeatAge > lostWorkerRetention })
 	// Each node answers for itself, because the replica's view may be of the node's previous process.
 	statuses := s.blobs.CollectStatuses(ctx, request.MaximumAge)
-	nodes.ClusterID = s.config.Credential.GetClusterID()
+	nodes.ClusterID, nodes.EngineVersion = s.config.Credential.GetClusterID(), s.getRelease().EngineVersion
 	status := s.getStatus()
 	for slot, member := range status.Members {
 		nodes.Coordinators = append(nodes.Coordinators, api.Coordinator{

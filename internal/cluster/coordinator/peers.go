@@ -29,11 +29,12 @@ var (
 	getLedgerCopy = peerMethod[api.Empty, backup.LedgerCopy]{Name: "get-ledger-copy"}
 )
 
-// peerHeader identifies the sender of each request and response. Coordinators cooperate only if theirs are equal.
+// peerHeader identifies the sender of each request and response.
 type peerHeader struct {
-	ProtocolVersion int    `json:"protocol_version"`
-	LedgerVersion   int    `json:"ledger_version"`
-	ClusterID       string `json:"cluster_id"`
+	ProtocolVersion int `json:"protocol_version"`
+	// LedgerVersion is the earliest format that the sender can write.
+	LedgerVersion int    `json:"ledger_version"`
+	ClusterID     string `json:"cluster_id"`
 }
 
 type peerMessage[Body any] struct {
@@ -44,12 +45,12 @@ type peerMessage[Body any] struct {
 type peerMethod[Request, Response any] api.Method[peerMessage[Request], peerMessage[Response]]
 
 func (s *Server) getPeerHeader() peerHeader {
-	return peerHeader{peerProtocolVersion, ledger.FormatVersion, s.config.Credential.GetClusterID()}
+	return peerHeader{peerProtocolVersion, ledger.OldestRelease.Version, s.config.Credential.GetClusterID()}
 }
 
 func (s *Server) checkPeerHeader(header peerHeader) error {
 	own := s.getPeerHeader()
-	if header.ProtocolVersion != own.ProtocolVersion || header.LedgerVersion != own.LedgerVersion {
+	if header.ProtocolVersion != own.ProtocolVersion || header.LedgerVersion > ledger.LatestRelease.Version {
 		return api.NewError(api.Invalid,
 			"the peer runs another release, with the protocol version %d.%d, and %s has %d.%d; %s",
 			header.ProtocolVersion, header.LedgerVersion,

@@ -88,8 +88,6 @@ type Server struct {
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
 
-	// savedWorkers is the argument of the latest write of saveKnownWorkers.
-	savedWorkers []api.Worker
 	// agingStart is the beginning of the time that the next call of expireJobs counts.
 	agingStart ledgerObservation
 
@@ -220,8 +218,6 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 	}
 	s.metrics = newMetrics(s)
 	s.machine = newMachine(config.Logger, s.metrics)
-	s.savedWorkers = config.loadKnownWorkers()
-	s.machine.setKnownWorkers(s.savedWorkers)
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
 		Directory:        filepath.Join(config.DataDirectory, backup.BlobDirectoryName),
 		Address:          config.Address,
@@ -303,6 +299,7 @@ func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (le
 		return ledger.Effect{}, s.getStartObstacle()
 	}
 	startedAt := time.Now()
+	command.Release = cmp.Or(command.Release, s.getRelease())
 	data, err := command.Encode(startedAt)
 	if err != nil {
 		return ledger.Effect{}, api.NewError(api.Invalid, "encode ledger command: %v", err)

@@ -131,7 +131,7 @@ func TestPeerOfAnotherVersionIsRefused(t *testing.T) {
 		envelopes = append(envelopes, replication.Envelope{From: (slot + 1) % 3, To: slot, Members: members})
 	}
 	deliverEnvelopes := api.Method[map[string]any, any]{Name: "deliver-envelopes"}
-	for _, versions := range [][2]int{{2, ledger.FormatVersion}, {1, ledger.FormatVersion + 1}} {
+	for _, versions := range [][2]int{{2, ledger.LatestRelease.Version}, {1, ledger.LatestRelease.Version + 1}} {
 		request := map[string]any{"body": envelopes, "header": map[string]any{
 			"protocol_version": versions[0], "ledger_version": versions[1], "cluster_id": c.authority.GetClusterID(),
 		}}

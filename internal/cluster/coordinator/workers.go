@@ -18,7 +18,7 @@ import (
 const maximumMessageLength = 4096
 
 func (s *Server) leaseUnits(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
-	if version.IsOlderEngine(request.EngineVersion) {
+	if s.getRelease().HasRetired(request.Worker.EngineVersion) {
 		return api.LeaseResponse{}, api.NewError(api.Forbidden,
 			"the cluster has engine version %s, and worker %.100q an earlier one; upgrade its crashcut", version.Engine, request.Worker.Name)
 	}

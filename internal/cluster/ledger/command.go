@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,9 +13,7 @@ import (
 // Command is one log entry. At most one of its operations is set. Applying a command again, at once or
 // later, does no harm.
 type Command struct {
-	Version int `json:"version"`
-	// EngineVersion is the proposer's version.Engine. It is empty up to version8.
-	EngineVersion string `json:"engine_version,omitempty"`
+	Release
 	// Time is the proposer's clock. It affects only the times that are displayed.
 	Time time.Time `json:"time"`
 
@@ -30,6 +29,8 @@ type Command struct {
 	Expire *time.Time         `json:"expire,omitempty"`
 	Drain  *api.DrainRequest  `json:"drain,omitempty"`
 	Revoke *api.RevokeRequest `json:"revoke,omitempty"`
+	// Workers has the workers that are lost or have stopped, and then those that have registered.
+	Workers []api.Worker `json:"workers,omitempty"`
 }
 
 // Effect is the effect of a command.
@@ -51,9 +52,9 @@ type Effect struct {
 	ExpiredJobCount int
 }
 
-// Encode returns the command's form in the log.
+// Encode returns the command's form in the log. A zero Release means LatestRelease.
 func (c Command) Encode(now time.Time) ([]byte, error) {
-	c.Version, c.EngineVersion, c.Time = formatVersion, version.Engine, now.UTC()
+	c.Release, c.Time = cmp.Or(c.Release, LatestRelease), now.UTC()
 	return codec.Marshal(c)
 }
 
@@ -73,7 +74,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 		}
 		command.Submit.stored = stored.Submit.Request
 	}
-	return command, checkFormatVersion("command", command.Version)
+	return command, command.checkSupport("command")
 }
 
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
@@ -82,7 +83,7 @@ func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	l.migrateState(command.Version)
 	var upgrade Effect
 	if version.CompareEngines(l.EngineVersion, command.EngineVersion) < 0 {
-		upgrade = l.upgradeEngine(command.EngineVersion, command.Time)
+		upgrade = l.upgradeEngine(command.Release, command.Time)
 	}
 	effect := l.applyOperation(command)
 	effect.Finished = append(effect.Finished, upgrade.Finished...)
@@ -117,6 +118,8 @@ func (l *Ledger) applyOperation(command Command) Effect {
 		l.Draining[command.Drain.WorkerName] = true
 	case command.Drain != nil:
 		delete(l.Draining, command.Drain.WorkerName)
+	case command.Workers != nil:
+		l.recordWorkers(command.Workers, command.Time)
 	case command.Revoke != nil:
 		for _, key := range command.Revoke.Keys {
 			l.Revoked[key] = true

@@ -62,7 +62,7 @@ type Job struct {
 
 // state is the content of a snapshot.
 type state struct {
-	Version  int    `json:"version"`
+	Release
 	Revision uint64 `json:"revision"`
 	// Jobs is in order of submission.
 	Jobs []*Job `json:"jobs"`
@@ -71,8 +71,9 @@ type state struct {
 	Draining map[string]bool `json:"draining"`
 	// Batches is in order of creation.
 	Batches []*batch `json:"batches,omitempty"`
-	// EngineVersion is the highest one of any command. All unfinished jobs belong to it.
-	EngineVersion string `json:"engine_version,omitempty"`
+	// Workers has the live workers by name, and WorkerLosses the latest loss of each name, oldest first.
+	Workers      map[string]api.Worker `json:"workers,omitempty"`
+	WorkerLosses []WorkerLoss          `json:"worker_losses,omitempty"`
 	version8State
 	// ControlKeys has the request keys of the latest Control commands.
 	ControlKeys []string `json:"control_keys"`
@@ -105,18 +106,19 @@ type Ledger struct {
 
 // New returns an empty ledger, to which a log of any version can be applied.
 func New() *Ledger {
-	l := &Ledger{state: state{Version: version8, Revoked: map[string]bool{}, Draining: map[string]bool{}}}
+	l := &Ledger{state: state{Revoked: map[string]bool{}, Draining: map[string]bool{}, Workers: map[string]api.Worker{}}}
+	l.Version = version8
 	l.buildIndexes()
 	return l
 }
 
 // Restore decodes the result of Capture.
 func Restore(snapshot []byte) (*Ledger, error) {
-	l := &Ledger{}
+	l := &Ledger{state: state{Workers: map[string]api.Worker{}}}
 	if err := codec.Unmarshal(snapshot, &l.state); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
-	if err := checkFormatVersion("snapshot", l.Version); err != nil {
+	if err := l.checkSupport("snapshot"); err != nil {
 		return nil, err
 	}
 	l.buildIndexes()
@@ -128,6 +130,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Capture() func() ([]byte, error) {
 	captured := l.state
 	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
+	captured.Workers, captured.WorkerLosses = maps.Clone(l.Workers), slices.Clone(l.WorkerLosses)
 	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
 	captured.Declarations, captured.Batches = slices.Clone(l.Declarations), nil
 	for _, b := range l.Batches {

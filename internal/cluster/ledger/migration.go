@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks decode as zero.
 const formatVersion, oldestFormatVersion = 9, 1
-
-// FormatVersion is the version that this release writes.
-const FormatVersion = formatVersion
 
 // A stored command must keep its effect, because later ones depend on which jobs exist. Each constant is the last
 // version whose commands have some behavior; the files version8*.go replay those.
@@ -34,13 +30,6 @@ var migrations = []struct {
 	{version8, (*Ledger).createBatches},
 }
 
-func checkFormatVersion(kind string, version int) error {
-	if version < oldestFormatVersion || version > formatVersion {
-		return fmt.Errorf("ledger %s has format version %d, expected %d to %d", kind, version, oldestFormatVersion, formatVersion)
-	}
-	return nil
-}
-
 // migrateState raises l.Version to at least version.
 func (l *Ledger) migrateState(version int) {
 	for _, migration := range migrations {
@@ -51,10 +40,10 @@ func (l *Ledger) migrateState(version int) {
 	l.Version = max(l.Version, version)
 }
 
-// NeedsMigration reports whether the latest command comes from an earlier release. Any command of this release, the
+// NeedsMigration reports whether the latest command precedes OldestRelease. Any command of this program, the
 // empty one included, then migrates the ledger at the same log index on all replicas.
 func (l *Ledger) NeedsMigration() bool {
-	return l.Revision > 0 && (l.Version < formatVersion || version.IsOlderEngine(l.EngineVersion))
+	return l.Revision > 0 && !l.Includes(OldestRelease)
 }
 
 const declarationError = "it was not accepted before the upgrade"
@@ -86,10 +75,13 @@ func (l *Ledger) createBatches() {
 	l.version8State, l.jobVersions = version8State{}, nil
 }
 
-// upgradeEngine marks the jobs that have units, which only an earlier engine can run, and ends the unfinished ones.
-func (l *Ledger) upgradeEngine(engineVersion string, now time.Time) (effect Effect) {
-	l.EngineVersion = engineVersion
+// upgradeEngine marks the jobs that have units, which only a retired engine can run, and ends the unfinished ones.
+func (l *Ledger) upgradeEngine(release Release, now time.Time) (effect Effect) {
+	l.EngineVersion, l.OldestEngineVersion = release.EngineVersion, release.OldestEngineVersion
 	for _, record := range l.Jobs {
+		if !l.HasRetired(record.EngineVersion) {
+			continue
+		}
 		record.IsObsolete = len(record.Pending) > 0
 		if !record.Status.IsFinal() {
 			effect.Finished = append(effect.Finished, record)

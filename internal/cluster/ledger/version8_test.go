@@ -22,7 +22,7 @@ func newInputSubmit(session string, path, content byte) Command {
 	request := api.SubmitRequest{Batch: "night", Session: session, Submissions: []api.Submission{submission}, EngineVersion: "5"}
 	submit := &Submit{Developer: "ada", Request: request, Limits: Limits{99, 99, 99, 99}}
 	submit.stored.Submissions = []storedSubmission{{storedInput{Path: digest.Hash{path}, Settings: digest.Hash{1}, CheckHash: "check"}}}
-	return Command{Version: version8, Submit: submit}
+	return Command{Release: Release{Version: version8}, Submit: submit}
 }
 
 func newVersion8Ledger(t *testing.T) *testLedger {
@@ -146,7 +146,7 @@ func TestVersion3KeepsItsReplacements(t *testing.T) {
 	l.requireBatch(ids...)
 	for _, id := range ids {
 		result := job.Result{Summary: report.Summary{Configuration: report.Configuration{CheckHash: "check"}}}
-		l.Apply(l.Revision+1, Command{Version: version3, Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: result}})
+		l.Apply(l.Revision+1, Command{Release: Release{Version: version3}, Complete: &api.CompleteRequest{ID: api.UnitID{JobID: id}, Result: result}})
 	}
 	l.requireBatch(ids[1])
 	l.Version, l.Jobs[0].ReplacedBy = version3, ""
@@ -252,6 +252,6 @@ func TestVersion6ExpiresAJobWithSkippedScenarios(t *testing.T) {
 	summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios})
 	l.finishJob(l.submitInput("first", 1, 1), summary)
 	queued := l.submitJob("ada", "night", 2).JobID
-	l.Apply(l.Revision+1, Command{Version: version6, Aging: &Aging{Revision: l.Revision, Elapsed: time.Hour, Retention: time.Hour}})
+	l.Apply(l.Revision+1, Command{Release: Release{Version: version6}, Aging: &Aging{Revision: l.Revision, Elapsed: time.Hour, Retention: time.Hour}})
 	l.requireBatch(queued)
 }

@@ -36,7 +36,7 @@ func (w *worker) getTargetAffinity(target digest.Hash) int {
 
 // getAffinity ranks a job by what the worker need not fetch or start for it.
 func (w *worker) getAffinity(active *activeJob) int {
-	if active.failedWorkers[w.name] || active.readyUnits.Front().Value.(*unit).errorWorkerName == w.name {
+	if !w.hasEngine(active) || active.failedWorkers[w.name] || active.readyUnits.Front().Value.(*unit).errorWorkerName == w.name {
 		return -1
 	}
 	affinity := 3 * w.getTargetAffinity(active.record.Spec.Target)
@@ -140,7 +140,7 @@ func (s *Scheduler) grantQueuedUnits(w *worker) {
 		session := s.selectSession(&s.root, w)
 		u := w.selectJob(session.readyJobs).readyUnits.Front().Value.(*unit)
 		// A session with few jobs waits for their critical paths, and for fair shares its first slots must be free ones.
-		if session.readyJobCount < 3 || session.leaseCount == 0 || u.needsEligibilityTest() {
+		if session.readyJobCount < 3 || session.leaseCount == 0 || s.needsEligibilityTest(u) {
 			return
 		}
 		s.grantUnit(u, w)

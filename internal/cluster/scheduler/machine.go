@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/internal/cluster/ledger"
-)
+import "lakemoor.example/crashcut/internal/cluster/ledger"
 
 // Machine is a coordinator's whole deterministic state: the ledger and, while it leads, a scheduler that
 // follows the ledger. It is not safe for concurrent use.
@@ -11,8 +8,6 @@ type Machine struct {
 	Ledger *ledger.Ledger
 	// Scheduler is nil unless the coordinator leads.
 	Scheduler *Scheduler
-	// KnownWorkers is the latest result of ListKnownWorkers on the leader. It only lets a failed job wait for them.
-	KnownWorkers []api.Worker
 }
 
 // NewMachine returns a follower with an empty ledger.
@@ -50,9 +45,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 func (m *Machine) SetLeading(isLeading bool) {
 	if isLeading {
 		m.Scheduler = New(m.Ledger)
-		m.Scheduler.inheritedWorkers = m.KnownWorkers
 	} else {
-		m.KnownWorkers = m.Scheduler.ListKnownWorkers()
 		m.Scheduler.cancelRequests()
 		m.Scheduler = nil
 	}

@@ -19,7 +19,7 @@ const (
 	turnTimeout = 2 * time.Second
 	// preemptionInterval lets the workers learn of one round of preemptions before the next.
 	preemptionInterval = api.HeartbeatInterval + 200*time.Millisecond
-	// A share that loses its last slot is demoted, and twice as long each time until it commits a unit.
+	// A share below a class that loses its last slot is demoted, and twice as long each time until it commits a unit.
 	minimumDemotion, maximumDemotion = 5 * time.Second, 40 * time.Second
 )
 
@@ -29,19 +29,43 @@ func (s *Scheduler) preemptUnits() {
 		return
 	}
 	s.root.updateDeficits(s.now)
-	if s.now < s.nextPreemptionAt {
-		return
+	s.preemptForInteractiveClass()
+	if s.now >= s.nextPreemptionAt {
+		s.rebalanceChildren(&s.root, s.listLeases(preemptionAge))
 	}
-	var overdue []*lease
+}
+
+// listLeases returns the leases that have reached minimumAge, youngest first.
+func (s *Scheduler) listLeases(minimumAge time.Duration) (leases []*lease) {
 	for _, w := range s.workers {
 		for _, l := range w.leases {
-			if s.now-l.grantedAt >= preemptionAge {
-				overdue = append(overdue, l)
+			if s.now-l.grantedAt >= minimumAge {
+				leases = append(leases, l)
 			}
 		}
 	}
-	slices.SortStableFunc(overdue, func(a, b *lease) int { return cmp.Compare(b.grantedAt, a.grantedAt) })
-	s.rebalanceChildren(&s.root, overdue)
+	slices.SortStableFunc(leases, func(a, b *lease) int { return cmp.Compare(b.grantedAt, a.grantedAt) })
+	return leases
+}
+
+// preemptForInteractiveClass stops the youngest units of the batch class, whose oldest keep its half of the slots.
+func (s *Scheduler) preemptForInteractiveClass() {
+	claimant, owner := s.root.childrenByKey[interactiveClass], s.root.childrenByKey[batchClass]
+	if claimant == nil || owner == nil || claimant.readyJobCount == 0 {
+		return
+	}
+	entitlement := s.root.getEntitlement()
+	waitingUnits := claimant.appendReadyUnits(nil, entitlement-claimant.leaseCount)
+	surplus := s.listSurplusLeases(&s.root, s.listLeases(api.BusyHeartbeatInterval), s.root.leaseCount-entitlement)
+	slices.Reverse(surplus)
+	for _, waiting := range waitingUnits[min(owner.preemptedCount, len(waitingUnits)):] {
+		isEligible := s.newEligibilityTest(waiting)
+		if index := slices.IndexFunc(surplus, func(l *lease) bool {
+			return !l.isPreempted && l.worker.hasEngine(waiting.job) && isEligible(l.worker)
+		}); index >= 0 && owner.leaseCount-owner.preemptedCount > 1 {
+			s.preemptLease(surplus[index], owner)
+		}
+	}
 }
 
 // getEntitlement returns the number of slots that each child of the share may claim.
@@ -81,6 +105,7 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 		for _, waiting := range child.appendReadyUnits(nil, entitlement-child.leaseCount) {
 			if victim := s.selectVictim(child, waiting, overdue, entitlement); victim != nil {
 				s.preemptLease(victim, parent.findChild(victim))
+				s.nextPreemptionAt = s.now + preemptionInterval
 			} else if len(waiting.job.failedWorkers) == 0 {
 				break // Every worker was eligible, so there is no victim for the other units either.
 			}
@@ -104,16 +129,16 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
 			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < preemptionAge
 			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
-				isEligible(l.worker) {
+				l.worker.hasEngine(waiting.job) && isEligible(l.worker) {
 				best = l
 			}
 		}
 		return best
 	}
 	victim := findLease(entitlement, 0)
-	// With more developers than slots they take turns. That needs a preemption only if no unit is about to finish,
+	// With more classes or developers than slots they take turns. That needs a preemption only if no unit is about to finish,
 	// and it would only waste work among developers whose units are similarly long.
-	if victim == nil && parent == &s.root && entitlement == 1 && len(overdue) == parent.leaseCount &&
+	if victim == nil && (parent == &s.root || parent.parent == &s.root) && entitlement == 1 && len(overdue) == parent.leaseCount &&
 		s.now-claimant.satisfiedAt >= turnTimeout {
 		return findLease(0, 3*claimant.unitDuration)
 	}
@@ -142,10 +167,10 @@ func (s *Scheduler) listSurplusLeases(parent *share, overdue []*lease, keptLease
 func (s *Scheduler) preemptLease(l *lease, owner *share) {
 	s.counters.Preemptions++
 	l.unit.preemptionCount++
-	l.isPreempted, s.nextPreemptionAt = true, s.now+preemptionInterval
+	l.isPreempted = true
 	l.unit.job.session.addLeases(0, +1)
 	l.worker.awaitsCommitsUntil = s.now + maximumDemotion
-	if owner.leaseCount == owner.preemptedCount {
+	if owner.leaseCount == owner.preemptedCount && owner.parent != &s.root {
 		owner.demotion = min(max(2*owner.demotion, minimumDemotion), maximumDemotion)
 		owner.demotedUntil = s.now + owner.demotion
 	}

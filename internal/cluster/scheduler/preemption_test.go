@@ -23,14 +23,15 @@ const (
 // and ask for the next unit before their result is committed. Each job is a chain of chainLength units.
 type slotSimulation struct {
 	*testLeader
-	unitDurations map[string]time.Duration // By job ID.
-	endTimes      []time.Duration          // By worker.
-	now           time.Duration
+	unitDurations          map[string]time.Duration // By job ID.
+	endTimes               []time.Duration          // By worker.
+	now, heartbeatInterval time.Duration
 }
 
 func newSlotSimulation(t *testing.T, workerCount int) *slotSimulation {
 	return &slotSimulation{
 		testLeader: newTestLeader(t), unitDurations: map[string]time.Duration{}, endTimes: make([]time.Duration, workerCount),
+		heartbeatInterval: api.HeartbeatInterval,
 	}
 }
 
@@ -56,7 +57,7 @@ func (s *slotSimulation) runFor(duration time.Duration) {
 
 func (s *slotSimulation) stepWorker(index int) {
 	state := s.getWorker(fmt.Sprint(index))
-	if s.now%api.HeartbeatInterval == 0 {
+	if s.now%s.heartbeatInterval == 0 {
 		response, err := s.Scheduler.RecordHeartbeat(*state)
 		if s.requireNoError(err); len(response.Obsolete) > 0 {
 			state.Running = nil
@@ -80,7 +81,7 @@ func (s *slotSimulation) stepWorker(index int) {
 }
 
 func (s *slotSimulation) countSlots(developer string) int {
-	return s.Scheduler.root.childrenByKey[developer].leaseCount
+	return s.Scheduler.root.childrenByKey[batchClass].childrenByKey[developer].leaseCount
 }
 
 func TestSmallJobPassesHangingBuilds(t *testing.T) {

@@ -20,7 +20,7 @@ func TestLongUnitsFinishBesideEndlessSmallJobs(t *testing.T) {
 		s.submitJobs("ada", "night", 2, unitDuration)
 		for s.runFor(time.Second); s.now < timeout; s.runFor(3 * time.Second) {
 			s.submitJobs("bob", "change", 1, simulationStep)
-			for s.now < timeout && s.Scheduler.root.childrenByKey["bob"] != nil {
+			for s.now < timeout && s.Scheduler.root.childrenByKey[batchClass].childrenByKey["bob"] != nil {
 				s.runFor(simulationStep)
 			}
 		}

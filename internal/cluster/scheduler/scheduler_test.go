@@ -21,6 +21,9 @@ type testLeader struct {
 	// workers has the state that each live worker reports.
 	workers map[string]*api.WorkerState
 	session string
+	// isInteractive and engine apply to the next submissions.
+	isInteractive bool
+	engine        string
 }
 
 func newTestLeader(t *testing.T) *testLeader {
@@ -56,7 +59,7 @@ func (l *testLeader) submitJob(developer, batch string, cost int) api.UnitID {
 			},
 		},
 	}
-	submit.Request.Session = l.session
+	submit.Request.Session, submit.Request.IsInteractive, submit.Request.EngineVersion = l.session, l.isInteractive, l.engine
 	return api.UnitID{JobID: l.applyCommand(ledger.Command{Submit: submit}).Submitted[0].JobID}
 }
 

@@ -12,7 +12,10 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 )
 
-// share is a node of the fairness tree: the cluster, a developer, a batch, or one submission to a batch (a session). A
+// The keys of the classes.
+const batchClass, interactiveClass = "batch", "interactive"
+
+// share is a node of the fairness tree: the cluster, a class, a developer, a batch, or one submission to a batch (a session). A
 // free slot goes to the child that holds the fewest, so siblings converge to equal numbers of slots
 // however much work each has queued.
 type share struct {

@@ -20,8 +20,8 @@ const formerIncarnationCount = 1024
 
 // worker is one process that has been heard from within workerTimeout.
 type worker struct {
-	name, address string
-	incarnation   uint64
+	name, address, engine string
+	incarnation           uint64
 	// formerIncarnations has those of the latest processes of the same name before this one.
 	formerIncarnations []uint64
 	slotCount          int
@@ -56,6 +56,10 @@ func (s *Scheduler) RecordHeartbeat(state api.WorkerState) (api.HeartbeatRespons
 	w, obsolete, err := s.updateWorker(state)
 	if err != nil {
 		return api.HeartbeatResponse{}, err
+	}
+	if state.HasStopped {
+		s.releaseLeases(w, func(*lease) bool { return true })
+		s.removeWorker(w, api.WorkerStopped, "it has stopped")
 	}
 	w.reportedFault = state.Fault
 	s.updateIdleness(w)
@@ -103,23 +107,30 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 	if known != nil && known.incarnation == state.Incarnation {
 		return known, nil
 	}
+	if view := s.departures[state.Name].view; view.State == api.WorkerStopped && view.Incarnation == state.Incarnation {
+		return nil, api.NewError(api.Invalid, "worker %q has stopped", state.Name) // The request was delayed.
+	}
 	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, reportedFault: state.Fault,
-		blobs: map[digest.Hash]bool{}}
+		engine: state.EngineVersion, blobs: map[digest.Hash]bool{}}
 	if known != nil {
 		if slices.Contains(known.formerIncarnations, state.Incarnation) {
 			return nil, api.NewError(api.Invalid, "worker name %q is in use by another process at %s", state.Name, known.address)
 		}
 		w.formerIncarnations = known.formerIncarnations[max(0, len(known.formerIncarnations)+1-formerIncarnationCount):]
 		w.formerIncarnations = append(w.formerIncarnations, known.incarnation)
-		s.removeWorker(known, "it restarted")
+		s.removeWorker(known, api.WorkerLost, "it restarted")
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
+	s.engineCounts[w.engine]++
 	s.peers, s.peerVersion = nil, s.peerVersion+hashAddress(w.address)
 	return w, nil
 }
 
-func (s *Scheduler) removeWorker(w *worker, cause string) {
-	s.recordLostWorker(w, cause)
+func (s *Scheduler) removeWorker(w *worker, state api.NodeState, cause string) {
+	view := s.describeWorker(w)
+	view.State, view.Fault = state, cause
+	s.departures[w.name] = departure{view, w.heardAt}
+	s.engineCounts[w.engine]--
 	s.CancelRequest(w.request)
 	for len(w.leases) > 0 {
 		l := w.leases[0]
@@ -142,7 +153,7 @@ func (s *Scheduler) expireWorkers() {
 		s.updateIdleness(w) // A suspension or a drain may have ended.
 	}
 	for _, w := range expired {
-		s.removeWorker(w, "no heartbeat for "+workerTimeout.String())
+		s.removeWorker(w, api.WorkerLost, "no heartbeat for "+workerTimeout.String())
 	}
 }
 

@@ -99,8 +99,27 @@ func (w *worker) sendHeartbeats(ctx context.Context) {
 		default:
 		}
 		w.peersChanged <- response.PeerVersion
-		waitForDuration(ctx, api.HeartbeatInterval-time.Since(startedAt))
+		w.waitForHeartbeat(ctx, startedAt)
 	}
+}
+
+// waitForHeartbeat returns when the heartbeat after the one of previousAt is due.
+func (w *worker) waitForHeartbeat(ctx context.Context, previousAt time.Time) {
+	for delay := api.BusyHeartbeatInterval; delay <= api.HeartbeatInterval; delay += api.BusyHeartbeatInterval {
+		waitForDuration(ctx, delay-time.Since(previousAt))
+		if unitCount, age := w.getActivity(); unitCount >= w.config.SlotCount && age >= api.BusyHeartbeatInterval {
+			return
+		}
+	}
+}
+
+// announceStop spares the leader the timeout of this worker, and its units a loss.
+func (w *worker) announceStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
+	defer cancel()
+	state, _ := w.getState()
+	state.HasStopped = true
+	_, _ = w.client.SendHeartbeat(ctx, state) // After a failure, the worker counts as lost.
 }
 
 func subtractSet(minuend, subtrahend map[digest.Hash]bool) (difference []digest.Hash) {

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
 )
 
 // openTable returns the shared table of a unit. Jobs share entries only if their spec is hermetic.
 func (w *worker) openTable(grant api.Grant) job.Table {
-	table := w.table.OpenPartition(digest.HashBytes(slices.Concat(grant.Spec.Trace[:], grant.Spec.Target[:])))
+	table := w.table.OpenPartition(digest.HashBytes(slices.Concat(grant.Spec.Trace[:], grant.Spec.Target[:], []byte(version.Engine))))
 	if grant.Spec.IsHermetic() {
 		return table
 	}

@@ -37,7 +37,7 @@ func (w *worker) startUnit(lifetime context.Context, grant api.Grant) {
 		return
 	}
 	ctx, cancel := context.WithCancelCause(lifetime)
-	w.running[grant.ID] = cancel
+	w.running[grant.ID], w.changedAt = cancel, time.Now()
 	w.freeSlotCount--
 	hasSlot := w.slots.TryAcquire(1) // The first grants get the free slots.
 	w.units.Go(func() {
@@ -51,6 +51,7 @@ func (w *worker) startUnit(lifetime context.Context, grant api.Grant) {
 		}
 		w.mutex.Lock()
 		delete(w.running, grant.ID)
+		w.changedAt = time.Now()
 		w.mutex.Unlock()
 		if holdsReservation {
 			w.endReservation()
@@ -92,6 +93,10 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	w.metrics.busySlots.Inc()
 	w.reserve.addUnits(1)
 	result, err := w.executeUnit(ctx, grant, blobs)
+	// A batch scheduler sends its signal to the unit's processes too, so such an error says nothing about the job.
+	if w.stopping.Err() != nil && (err != nil || result.Error != "" || result.HasRetryableError()) {
+		err = errObsolete
+	}
 	w.reserve.addUnits(-1)
 	w.metrics.busySlots.Dec()
 	w.slots.Release(1)
@@ -135,7 +140,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 // isOwnFault reports whether the cause of a unit's error is this machine. A blob that no storage node has would
 // be missing on every worker, and scratch space that is free again after the unit may have been filled by the unit.
 func (w *worker) isOwnFault(err error) bool {
-	return errors.Is(err, errShutdown) || errors.Is(err, execution.ErrEnvironment) && !errors.Is(err, blobstore.ErrNotFound) ||
+	return errors.Is(err, execution.ErrEnvironment) && !errors.Is(err, blobstore.ErrNotFound) ||
 		job.CheckScratchSpace(w.scratchRoot.Path) != nil
 }
 

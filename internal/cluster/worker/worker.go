@@ -5,7 +5,6 @@ package worker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -63,7 +62,9 @@ type Config struct {
 	UnitTimeout  time.Duration
 	// DrainTimeout is how long running units may continue after the context of Run has ended.
 	DrainTimeout time.Duration
-	Logger       *slog.Logger
+	// IdleTimeout, unless 0, is the time without a unit after which Run returns.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
 }
 
 type worker struct {
@@ -91,6 +92,10 @@ type worker struct {
 	running map[api.UnitID]context.CancelCauseFunc
 	// freeSlotCount is negative while units are queued.
 	freeSlotCount int
+	// changedAt is when the worker started, or a unit was last granted or ended.
+	changedAt time.Time
+	// stopping ends when the worker stops leasing.
+	stopping context.Context
 }
 
 // Run works until ctx ends and the running units have drained. It returns an error if the worker cannot
@@ -139,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 		client:    coordinators,
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),
 		slotFreed: make(chan struct{}, 1), peersChanged: make(chan uint64, 1), fatalErrors: make(chan error, 1),
-		running: map[api.UnitID]context.CancelCauseFunc{}, freeSlotCount: config.SlotCount,
+		running: map[api.UnitID]context.CancelCauseFunc{}, freeSlotCount: config.SlotCount, changedAt: time.Now(),
 		slots: semaphore.NewWeighted(int64(config.SlotCount)),
 	}
 	if w.reserve, err = newMemoryReserve(config.ReserveBytes); err != nil {
@@ -166,24 +171,48 @@ func (w *worker) serveUnits(ctx context.Context, handler http.Handler) error {
 		w.stopWithError(err)
 		return err
 	})
+	leasing, stopLeasing := context.WithCancel(ctx)
+	w.stopping = leasing
 	background.Go(func() error { w.sendHeartbeats(lifetime); return nil })
 	background.Go(func() error { w.cache.KeepConnected(lifetime); return nil })
 	background.Go(func() error { w.reserve.followDemand(lifetime); return nil })
 	background.Go(func() error { w.followPeers(lifetime); return nil })
 
-	leasing, stopLeasing := context.WithCancel(ctx)
 	var leaseLoop sync.WaitGroup
 	leaseLoop.Go(func() { w.leaseUnits(leasing, lifetime) })
-	var fatalError error
-	select {
-	case <-ctx.Done():
-	case fatalError = <-w.fatalErrors:
-	}
+	fatalError := w.waitForStop(ctx)
 	stopLeasing()
 	leaseLoop.Wait()
 	w.drainUnits()
 	endLifetime()
+	if fatalError == nil {
+		w.announceStop(context.WithoutCancel(ctx))
+	}
 	return cmp.Or(fatalError, background.Wait())
+}
+
+// waitForStop returns a fatal error, or nil when ctx ends or the worker has been idle for Config.IdleTimeout.
+func (w *worker) waitForStop(ctx context.Context) error {
+	for ticks := time.Tick(min(w.config.IdleTimeout, api.HeartbeatInterval)); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-w.fatalErrors:
+			return err
+		case <-ticks:
+		}
+		if unitCount, age := w.getActivity(); unitCount == 0 && age >= w.config.IdleTimeout {
+			w.config.Logger.Info("the worker is idle, and exits", "idle_timeout", w.config.IdleTimeout.String())
+			return nil
+		}
+	}
+}
+
+// getActivity returns the number of units that the worker has, and the time since that has changed.
+func (w *worker) getActivity() (unitCount int, age time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.running), time.Since(w.changedAt)
 }
 
 func (w *worker) stopWithError(err error) {
@@ -193,9 +222,7 @@ func (w *worker) stopWithError(err error) {
 	}
 }
 
-var errShutdown = errors.New("the worker is shutting down")
-
-// drainUnits waits for the running units, and then briefly for the reports of those it had to interrupt.
+// drainUnits waits for the running units, and then briefly for the end of those it had to interrupt.
 func (w *worker) drainUnits() {
 	const reportTimeout = 2 * time.Second
 	drained := make(chan struct{})
@@ -211,7 +238,7 @@ func (w *worker) drainUnits() {
 		}
 		w.mutex.Lock()
 		for _, cancel := range w.running {
-			cancel(errShutdown)
+			cancel(errObsolete)
 		}
 		w.mutex.Unlock()
 	}

@@ -288,7 +288,17 @@ func TestShutdownReturnsAUnitThatDoesNotFinish(t *testing.T) {
 	id := f.grantUnit("job", spinningScript)
 	f.waitUntilAnnounced(id)
 	f.stopWorker()
-	f.requireFailure(id, errShutdown.Error(), true)
+	if f.waitUntil("the worker announces its stop", func() bool { return f.heartbeat.HasStopped }); len(f.failures) > 0 {
+		t.Errorf("unexpected failure %+v", <-f.failures)
+	}
+}
+
+func TestIdleWorkerExitsOnlyAfterItsUnit(t *testing.T) {
+	f := startFixture(t, Config{IdleTimeout: 3 * time.Second, DrainTimeout: time.Millisecond})
+	f.requireCompletion(f.grantUnit("job", "sleep 4"))
+	if err := receiveValue(t, f.workerExits); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRejectedCredentialStopsTheWorker(t *testing.T) {

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+)
+
+// getRelease returns the ledger.Release of the next command.
+func (s *Server) getRelease() ledger.Release {
+	if release := *s.machine.release.Load(); release.Includes(ledger.OldestRelease) {
+		return release
+	}
+	return ledger.OldestRelease
+}
+
+// migrateLedger precedes each read of jobs and each grant, so that neither sees a ledger before ledger.OldestRelease.
+func (s *Server) migrateLedger(ctx context.Context) error {
+	if s.machine.release.Load().Includes(ledger.OldestRelease) || !readLedger(s.machine, (*ledger.Ledger).NeedsMigration) {
+		return nil
+	}
+	_, err := s.proposeCommand(ctx, ledger.Command{})
+	return err
+}
+
+// raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release.
+func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
+	if s.getRelease().Includes(ledger.LatestRelease) || s.requireLeadership() != nil {
+		return
+	}
+	addresses := s.getStatus().GetAddresses()
+	peers, err := s.describePeers(ctx, addresses)
+	if err != nil || slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(ledger.LatestRelease) }) {
+		return
+	}
+	if _, err := s.proposeCommand(ctx, ledger.Command{Release: ledger.LatestRelease}); err == nil {
+		s.config.Logger.Info("all coordinators are upgraded; the earlier release cannot start again", "release", ledger.LatestRelease)
+	}
+}
+
+// checkEngine returns why the cluster accepts no job of a client with engine, or nil.
+func (s *Server) checkEngine(engine string) *api.Error {
+	release := s.getRelease()
+	switch {
+	case release.HasRetired(engine):
+		return api.NewError(api.Invalid, "the cluster has engine version %s, and the client an earlier one; "+
+			"upgrade crashcut and rebuild the target", release.EngineVersion)
+	case !release.Includes(ledger.Release{EngineVersion: engine}):
+		return api.NewError(api.Invalid, "the cluster has engine version %s, and the client %.20s; "+
+			"upgrade all coordinators first, or use their release of crashcut", release.EngineVersion, engine)
+	}
+	return nil
+}
