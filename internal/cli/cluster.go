@@ -27,6 +27,8 @@ func newClusterCommand() *cobra.Command {
 		newClusterUpCommand(),
 		newClusterInitCommand(),
 		newClusterIssueCommand(),
+		newClusterRenewCommand(),
+		newClusterRotateCommand(),
 		newRevokeCommand(),
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),
@@ -191,38 +193,4 @@ func requireAbsent(paths ...string) error {
 		}
 	}
 	return nil
-}
-
-func newClusterIssueCommand() *cobra.Command {
-	var authorityPath, role, outputPath string
-	command := &cobra.Command{
-		Use:     "issue NAME --authority FILE --output FILE",
-		Short:   "Create a credential for a developer or a node",
-		Long:    "Create a credential and print its serial number, which 'crashcut cluster revoke --serial' takes.",
-		Example: "  crashcut cluster issue ada --authority credentials/authority.json --output ada.json",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := requireAbsent(outputPath); err != nil {
-				return err
-			}
-			authority, err := credentials.ReadAuthority(authorityPath)
-			if err != nil {
-				return err
-			}
-			credential, err := authority.Issue(credentials.Role(role), arguments[0])
-			if err != nil {
-				return err
-			}
-			if err := credential.WriteFile(outputPath); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), credential.GetIdentity().Serial)
-			return err
-		},
-	}
-	command.Flags().StringVar(&authorityPath, "authority", "", "authority.json `FILE` of the cluster")
-	command.Flags().StringVar(&role, "role", string(credentials.Developer), "developer, operator, worker or coordinator")
-	command.Flags().StringVar(&outputPath, "output", "", "`FILE` that receives the credential")
-	requireFlags(command, "authority", "output")
-	return command
 }

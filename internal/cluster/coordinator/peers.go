@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/backup"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/multiplex"
 	"lakemoor.example/crashcut/internal/cluster/replication"
@@ -105,6 +106,11 @@ func (s *Server) sendEnvelopes(
 func (s *Server) receiveEnvelopes(
 	ctx context.Context, envelopes []replication.Envelope,
 ) (*replication.Envelope, error) {
+	for _, envelope := range envelopes {
+		if err := checkMemberID(getCaller(ctx), envelope.Members, envelope.From); err != nil {
+			return nil, err
+		}
+	}
 	replica := s.replica.Load()
 	if replica == nil {
 		if len(envelopes) > 0 {
@@ -113,4 +119,16 @@ func (s *Server) receiveEnvelopes(
 		return nil, s.getStartObstacle()
 	}
 	return replica.Deliver(ctx, envelopes)
+}
+
+// checkMemberID returns an error if identity is restricted to another member than that in slot.
+func checkMemberID(identity credentials.Identity, members []replication.Member, slot int) error {
+	if identity.MemberID == 0 || slot < 0 || slot >= len(members) { // The replica drops an envelope without such a slot.
+		return nil
+	}
+	if memberID := replication.GetMemberID(members, slot); memberID != identity.MemberID {
+		return api.NewError(api.Forbidden, "the credential %q belongs to member %d, and %s is member %d; issue one with that --member-id",
+			identity.Name, identity.MemberID, members[slot].Address, memberID)
+	}
+	return nil
 }

@@ -240,6 +240,9 @@ func (s *Server) createReplica(disk *replication.Disk, state replication.State) 
 	if err := s.config.FoundingToken.Consume(s.config.Credential.GetClusterID()); err != nil {
 		return err
 	}
+	if err := checkMemberID(s.config.Credential.GetIdentity(), state.Members, state.Slot); err != nil {
+		return err
+	}
 	replica, err := replication.NewReplica(replication.Config{
 		State: state, Storage: disk, StateMachine: s.machine, Nonce: rand.Uint64(),
 		SnapshotThreshold: s.config.SnapshotThreshold, Logger: s.config.Logger,

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	validityYears = 10
+	// MaximumLifetime is that of an authority's key, and the default of a credential.
+	MaximumLifetime = 10 * 365 * 24 * time.Hour
 	// clockSkewAllowance backdates certificates for machines whose clocks are behind.
 	clockSkewAllowance = 30 * 24 * time.Hour
 )
@@ -37,22 +39,30 @@ type Authority struct {
 	StorageNodes []string `json:"storage_nodes,omitempty"`
 	Certificate  string   `json:"certificate"`
 	Key          string   `json:"key"`
+	// ClusterID is set by the first rotation. The other fields are set during one; see Rotate.
+	ClusterID           string `json:"cluster_id,omitempty"`
+	NextCertificate     string `json:"next_certificate,omitempty"`
+	NextKey             string `json:"next_key,omitempty"`
+	PreviousCertificate string `json:"previous_certificate,omitempty"`
 }
 
 // NewAuthority creates the authority of a cluster whose coordinators have the given HOST:PORT addresses.
 func NewAuthority(coordinators []string) (*Authority, error) {
-	template := &x509.Certificate{
+	certificate, key, err := createAuthorityCertificate()
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{Version: formatVersion, Coordinators: coordinators, Certificate: certificate, Key: key}, nil
+}
+
+func createAuthorityCertificate() (certificatePEM, keyPEM string, err error) {
+	return createCertificate(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "crashcut cluster authority"},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
-	}
-	certificate, key, err := createCertificate(template, nil)
-	if err != nil {
-		return nil, err
-	}
-	return &Authority{Version: formatVersion, Coordinators: coordinators, Certificate: certificate, Key: key}, nil
+	}, nil, MaximumLifetime)
 }
 
 // ReadAuthority reads a file that Authority.WriteFile wrote.
@@ -75,10 +85,24 @@ func ReadAuthority(path string) (*Authority, error) {
 func (a *Authority) WriteFile(path string) error { return writePrivateFile(path, a) }
 
 // GetClusterID returns the ID of the authority's cluster.
-func (a *Authority) GetClusterID() string { return computeClusterID(a.Certificate) }
+func (a *Authority) GetClusterID() string {
+	return cmp.Or(a.ClusterID, computeClusterID(a.Certificate))
+}
 
-// Issue creates a credential with a new key.
+// Issue is IssueIdentity with MaximumLifetime.
 func (a *Authority) Issue(role Role, name string) (*Credential, error) {
+	return a.IssueIdentity(Identity{Role: role, Name: name}, MaximumLifetime)
+}
+
+// IssueIdentity creates a credential with a new key. An empty identity.Serial means a new one.
+func (a *Authority) IssueIdentity(identity Identity, lifetime time.Duration) (*Credential, error) {
+	role, name := identity.Role, identity.Name
+	if lifetime < time.Second {
+		return nil, fmt.Errorf("lifetime is %s, expected at least 1s", lifetime)
+	}
+	if identity.MemberID != 0 && role != Coordinator {
+		return nil, fmt.Errorf("a member ID needs the role %s, got %q", Coordinator, role)
+	}
 	if !role.IsNode() && role != Operator && role != Developer {
 		return nil, fmt.Errorf("role is %q, expected developer, operator, worker or coordinator", role)
 	}
@@ -90,7 +114,7 @@ func (a *Authority) Issue(role Role, name string) (*Credential, error) {
 		return nil, fmt.Errorf("certificate authority: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		Subject:     identity.encodeSubject(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -103,12 +127,13 @@ func (a *Authority) Issue(role Role, name string) (*Credential, error) {
 			return nil, err
 		}
 	}
-	certificate, key, err := createCertificate(template, &issuer)
+	certificate, key, err := createCertificate(template, &issuer, min(lifetime, MaximumLifetime))
 	if err != nil {
 		return nil, err
 	}
 	credential := &Credential{Version: formatVersion, Coordinators: a.Coordinators, StorageNodes: a.StorageNodes,
-		Authority: a.Certificate, Certificate: certificate, Key: key}
+		Authority: a.Certificate + a.NextCertificate + a.PreviousCertificate, ClusterID: a.GetClusterID(),
+		Certificate: certificate, Key: key}
 	return credential, credential.parseCertificates()
 }
 
@@ -129,7 +154,9 @@ func addHostNames(template *x509.Certificate, addresses []string) error {
 }
 
 // createCertificate returns a PEM certificate and its new PEM key. A nil issuer self-signs.
-func createCertificate(template *x509.Certificate, issuer *tls.Certificate) (certificatePEM, keyPEM string, err error) {
+func createCertificate(
+	template *x509.Certificate, issuer *tls.Certificate, lifetime time.Duration,
+) (certificatePEM, keyPEM string, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return "", "", err
@@ -137,8 +164,8 @@ func createCertificate(template *x509.Certificate, issuer *tls.Certificate) (cer
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore = time.Now().Add(-clockSkewAllowance)
-	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-clockSkewAllowance), now.Add(lifetime)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return "", "", err

@@ -26,14 +26,17 @@ var transferTimeouts = Timeouts{
 
 // NewServerTLS returns a configuration that accepts only clients with a certificate of this cluster.
 func (c *Credential) NewServerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.keyPair},
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		ClientCAs:                   c.roots,
-		DynamicRecordSizingDisabled: true, // Small records cost a packet each.
-		NextProtos:                  []string{"h2", "http/1.1"},
-	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		keys := c.getKeys()
+		return &tls.Config{
+			MinVersion:                  tls.VersionTLS13,
+			Certificates:                []tls.Certificate{keys.keyPair},
+			ClientAuth:                  tls.RequireAndVerifyClientCert,
+			ClientCAs:                   keys.rootPool,
+			DynamicRecordSizingDisabled: true, // Small records cost a packet each.
+			NextProtos:                  []string{"h2", "http/1.1"},
+		}, nil
+	}}
 }
 
 // NewClientTLS returns a configuration that accepts only a server of this cluster that has serverRole,
@@ -41,8 +44,9 @@ func (c *Credential) NewServerTLS() *tls.Config {
 func (c *Credential) NewClientTLS(serverRole Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.keyPair},
-		RootCAs:                     c.roots,
+		GetClientCertificate:        c.getClientCertificate,
+		InsecureSkipVerify:          true, // VerifyConnection replaces the default verification.
+		VerifyConnection:            func(state tls.ConnectionState) error { return c.verifyServer(state, serverRole) },
 		DynamicRecordSizingDisabled: true,
 		ServerName:                  serverRole.getServerName(),
 	}

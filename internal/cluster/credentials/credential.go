@@ -1,13 +1,14 @@
 package credentials
 
 import (
-	"crypto/tls"
-	"crypto/x509"
+	"cmp"
 	"encoding/json"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -30,16 +31,20 @@ type Credential struct {
 	Authority   string `json:"authority"`
 	Certificate string `json:"certificate"`
 	Key         string `json:"key"`
+	// ClusterID defaults to the fingerprint of Authority.
+	ClusterID string `json:"cluster_id,omitempty"`
 
-	clusterID string
-	identity  Identity
-	keyPair   tls.Certificate
-	roots     *x509.CertPool
+	identity Identity
+	keys     atomic.Pointer[keySet]
+	// path is empty unless ReadFile has made the credential. reloadMutex protects loadedAt.
+	path        string
+	reloadMutex sync.Mutex
+	loadedAt    time.Time
 }
 
 // ReadFile reads and validates a credential.
 func ReadFile(path string) (*Credential, error) {
-	var credential Credential
+	credential := Credential{path: path, loadedAt: time.Now()}
 	if err := readVersionedFile(path, &credential, &credential.Version); err != nil {
 		return nil, err
 	}
@@ -52,16 +57,14 @@ func ReadFile(path string) (*Credential, error) {
 	return &credential, nil
 }
 
-func (c *Credential) parseCertificates() (err error) {
-	c.roots = x509.NewCertPool()
-	if !c.roots.AppendCertsFromPEM([]byte(c.Authority)) {
-		return errors.New(`the field "authority" holds no PEM certificate`)
-	}
-	c.clusterID = computeClusterID(c.Authority)
-	if c.keyPair, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
+func (c *Credential) parseCertificates() error {
+	keys, err := c.parseKeys()
+	if err != nil {
 		return err
 	}
-	c.identity, err = parseIdentity(c.keyPair.Leaf)
+	c.keys.Store(keys)
+	c.ClusterID = cmp.Or(c.ClusterID, computeClusterID(c.Authority))
+	c.identity, err = parseIdentity(keys.keyPair.Leaf)
 	return err
 }
 
@@ -72,10 +75,10 @@ func (c *Credential) WriteFile(path string) error { return writePrivateFile(path
 func (c *Credential) GetIdentity() Identity { return c.identity }
 
 // GetClusterID returns the ID of the cluster that accepts the credential.
-func (c *Credential) GetClusterID() string { return c.clusterID }
+func (c *Credential) GetClusterID() string { return c.ClusterID }
 
-// computeClusterID returns the fingerprint of a valid PEM certificate of an authority. So each TLS handshake verifies
-// the cluster ID of both sides.
+// computeClusterID returns the fingerprint of a valid PEM certificate of a cluster's first authority. No key is
+// trusted by two clusters, so each TLS handshake verifies the cluster ID of both sides.
 func computeClusterID(certificatePEM string) string {
 	block, _ := pem.Decode([]byte(certificatePEM))
 	return digest.HashBytes(block.Bytes).String()[:16]

@@ -69,7 +69,7 @@ func TestConnectionsAreAuthorizedByRole(t *testing.T) {
 	}
 
 	anonymous, foreign := worker.NewClientTLS(Coordinator), worker.NewClientTLS(Coordinator)
-	anonymous.Certificates, foreign.Certificates = nil, issueCredential(t, newAuthority(t), Worker).NewClientTLS(Coordinator).Certificates
+	anonymous.GetClientCertificate, foreign.GetClientCertificate = nil, issueCredential(t, newAuthority(t), Worker).getClientCertificate
 	for name, test := range map[string]struct {
 		server *Credential
 		client *http.Client
@@ -147,5 +147,31 @@ func TestIssueRejectsInvalidSubjects(t *testing.T) {
 		if _, err := newAuthority(t).Issue(role, name); err == nil {
 			t.Errorf("role %q and name %q were accepted", role, name)
 		}
+	}
+}
+
+func TestOnlyConsecutiveStepsOfARotationAcceptEachOther(t *testing.T) {
+	authority := newAuthority(t)
+	workers := []*Credential{issueCredential(t, authority, Worker)}
+	for index := range RotationStepCount {
+		step, rotationError := authority.Rotate()
+		renewed, err := authority.Renew(workers[index])
+		if rotationError != nil || err != nil || step != index+1 {
+			t.Fatalf("step %d: %v, %v", step, rotationError, err)
+		}
+		if workers = append(workers, renewed); renewed.identity != workers[0].identity || renewed.ClusterID != workers[0].ClusterID {
+			t.Errorf("step %d gives the identity %+v in the cluster %s", step, renewed.identity, renewed.ClusterID)
+		}
+	}
+	for serverStep, server := range workers {
+		for clientStep, client := range workers {
+			_, err := callServer(t, server, client.NewHTTPClient(Worker))
+			if isExpected := max(serverStep-clientStep, clientStep-serverStep) <= 1; (err == nil) != isExpected {
+				t.Errorf("a client of step %d and a server of step %d give the error %v", clientStep, serverStep, err)
+			}
+		}
+	}
+	if _, err := authority.Renew(workers[0]); err == nil {
+		t.Error("a credential of the retired key was renewed")
 	}
 }

@@ -5,12 +5,15 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 )
 
 // Role determines what the holder of a certificate may do.
@@ -35,8 +38,18 @@ func (r Role) getServerName() string { return string(r) + ".crashcut.invalid" }
 type Identity struct {
 	Role Role   `json:"role"`
 	Name string `json:"name"`
-	// Serial is the hexadecimal serial number, which distinguishes credentials of the same name.
+	// Serial is the hexadecimal serial number, which distinguishes credentials of the same name. A renewal keeps it.
 	Serial string `json:"serial"`
+	// MemberID, unless 0, is the only member as which a coordinator may use the credential.
+	MemberID uint64 `json:"member_id,omitempty"`
+}
+
+func (i Identity) encodeSubject() pkix.Name {
+	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, SerialNumber: i.Serial}
+	if i.MemberID != 0 {
+		subject.Locality = []string{strconv.FormatUint(i.MemberID, 10)}
+	}
+	return subject
 }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
@@ -44,7 +57,13 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(units) != 1 {
 		return Identity{}, fmt.Errorf("certificate %q has %d roles, expected 1", certificate.Subject.CommonName, len(units))
 	}
-	return Identity{Role: Role(units[0]), Name: certificate.Subject.CommonName, Serial: certificate.SerialNumber.Text(16)}, nil
+	identity := Identity{Role: Role(units[0]), Name: certificate.Subject.CommonName}
+	identity.Serial = cmp.Or(certificate.Subject.SerialNumber, certificate.SerialNumber.Text(16))
+	var err error
+	if len(certificate.Subject.Locality) > 0 {
+		identity.MemberID, err = strconv.ParseUint(certificate.Subject.Locality[0], 10, 64)
+	}
+	return identity, err
 }
 
 // GetServerIdentity returns the identity in the certificate that a client has verified on connection.

@@ -20,7 +20,8 @@ func NewHandler(lifetime context.Context, next http.Handler) http.Handler {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		ctx, cancel := context.WithCancelCause(lifetime)
+		ctx, cancel := context.WithCancelCause(context.WithoutCancel(upgrade.Context()))
+		defer context.AfterFunc(lifetime, func() { cancel(nil) })()
 		context.AfterFunc(ctx, func() { _ = connection.Close() }) // The client sees a failure as the end of the connection.
 		_, err = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocolName+"\r\n\r\n")
 		s := &serverConnection{next: next, upgrade: upgrade, responses: make(chan frame, 8)}

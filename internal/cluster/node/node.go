@@ -41,10 +41,14 @@ func NewMux(registry *prometheus.Registry) *http.ServeMux {
 func Serve(
 	ctx context.Context, credential *credentials.Credential, listener net.Listener, handler http.Handler, logger *slog.Logger,
 ) error {
+	handler = closeInvalidConnections(credential, handler)
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle(multiplex.Path, credentials.RequireRole(multiplex.NewHandler(ctx, handler), credentials.Worker, credentials.Coordinator))
 	server := credential.NewHTTPServer(mux)
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	defer server.Close() // ServeTLS returns before the other call of Close has closed the connections.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -52,6 +56,21 @@ func Serve(
 		return err
 	}
 	return nil
+}
+
+type connectionKey struct{}
+
+// closeInvalidConnections ends a connection that has outlasted its client's certificate. A client whose credential was
+// renewed retries on a new one.
+func closeInvalidConnections(credential *credentials.Credential, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if credential.IsClientValid(request.TLS) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		_ = request.Context().Value(connectionKey{}).(net.Conn).Close() // Another request may be closing it.
+		http.Error(writer, "the connection's client certificate is no longer valid", http.StatusServiceUnavailable)
+	})
 }
 
 // Revocations is a node's copy of api.PeerList.Revoked.
