@@ -83,7 +83,12 @@ func WriteMemory(taskID int, address uint64, data []byte) error {
 
 // ReadMemory returns up to length bytes of a task. An invalid address gives none, and makes the task's call fail.
 func ReadMemory(taskID int, address uint64, length int) ([]byte, error) {
-	data, remote := make([]byte, length), []unix.RemoteIovec{{Base: uintptr(address), Len: length}}
+	return FillBuffer(taskID, address, make([]byte, length))
+}
+
+// FillBuffer is ReadMemory into data, of which it returns a prefix.
+func FillBuffer(taskID int, address uint64, data []byte) ([]byte, error) {
+	remote := []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}
 	length, err := unix.ProcessVMReadv(taskID, listLocalVectors(data), remote, 0)
 	if errors.Is(err, unix.EFAULT) {
 		err = nil

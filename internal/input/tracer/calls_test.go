@@ -94,10 +94,22 @@ func init() {
 		}
 	}
 	scenarios["mmap"] = func() {
-		requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED))
+		descriptor := openDescriptor("a/f", 0)
+		pages := requireValue(unix.Mmap(descriptor, 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED))
+		pages[0] = 'C'
+		requireSuccess(unix.Msync(pages, unix.MS_SYNC))
+		requireValue(unix.Pwrite(descriptor, []byte("x"), 0))
+		pages[0] = 'C'
+		requireSuccess(unix.Ftruncate(descriptor, 8193))
+		pages = requireValue(unix.Mremap(pages, 3*4096, unix.MREMAP_MAYMOVE))
+		pages[8192] = 'z'
+		requireSuccess(unix.Munmap(pages))
 	}
 	scenarios["mprotect"] = func() {
-		requireSuccess(unix.Mprotect(requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), unix.PROT_WRITE))
+		pages := requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_READ, unix.MAP_SHARED))
+		requireSuccess(unix.Mprotect(pages, unix.PROT_WRITE))
+		pages[1] = 'O'
+		requireSuccess(os.Rename("a/f", "a/g"))
 	}
 	scenarios["punch"] = func() {
 		requireSuccess(unix.Fallocate(openDescriptor("a/f", 0), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 1))
@@ -184,8 +196,6 @@ func TestUnmodelledChangeIsAnErrorUnlessExcluded(t *testing.T) {
 		command  []string
 		expected string
 	}{
-		{getScenarioCommand("mmap"), "mmap by tracer.test: a shared writable mapping"},
-		{getScenarioCommand("mprotect"), "mprotect by tracer.test: a shared writable mapping"},
 		{getScenarioCommand("punch"), "FALLOC_FL_PUNCH_HOLE is not modelled"},
 		{getScenarioCommand("exchange"), "RENAME_EXCHANGE is not modelled"},
 		{getScenarioCommand("tmpfile"), "O_TMPFILE is not modelled"},
@@ -250,5 +260,17 @@ func TestStoppedProcessWaitsForItsContinuation(t *testing.T) {
 	recorded := testutil.RequireValue(recordCommand(t, "", getShellCommand(script)))(t)
 	if actual, expected := describeEvents(recorded), "mkdir /first; mkdir /second"; actual != expected {
 		t.Errorf("events %q, expected %q", actual, expected)
+	}
+}
+
+func TestStoresToAMappingAreWritesBeforeTheNextCall(t *testing.T) {
+	for name, expected := range map[string]string{
+		"mprotect": "write /f 0 cOntent; rename /f /g",
+		"mmap":     "write /f 0 Content; fdatasync /f 0+4096; write /f 0 x; write /f 0 Content; truncate /f 8193; write /f 8192 z",
+	} {
+		recorded := testutil.RequireValue(recordCommand(t, "printf content >a/f", getScenarioCommand(name)))(t)
+		if actual := describeEvents(recorded); actual != expected {
+			t.Errorf("%s has the events %q, expected %q", name, actual, expected)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,6 +30,8 @@ var (
 	siteCustomization []byte
 	//go:embed preload/line_buffering.c
 	lineBufferingSource []byte
+	//go:embed preload/relaxed_mpi.c
+	relaxedMPISource []byte
 )
 
 // loopbackEnvironment makes MPI libraries use the only network interface of the sandbox.
@@ -42,8 +45,10 @@ type runner struct {
 	scratchDirectory string
 	// openInput returns the standard input of a rerun.
 	openInput func() (*os.File, error)
-	// payloads lets the runs share their equal data.
-	payloads map[uint64][]byte
+	// payloads holds the data of the runs by its hash.
+	payloads sync.Map
+	// coreCount is the mean number of cores that the baseline has used.
+	coreCount float64
 }
 
 // prepareRequest completes r, whose request has its roots.
@@ -60,7 +65,7 @@ func (r *runner) prepareRequest(o Options, scratchDirectory string) (err error) 
 	program := exec.Command(o.Command[0])
 	program.Dir = o.WorkingDirectory
 	searchPath := "PYTHONPATH=" + strings.TrimSuffix(r.scratchDirectory+":"+os.Getenv("PYTHONPATH"), ":")
-	request.ProgramPath, r.payloads = program.Path, map[uint64][]byte{}
+	request.ProgramPath = program.Path
 	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath})
 	return cmp.Or(program.Err, os.WriteFile(r.scratchDirectory+"/sitecustomize.py", siteCustomization, 0o600))
 }
@@ -83,7 +88,12 @@ func (r *runner) runBaseline(ctx context.Context, o Options) (log *capture.Log, 
 	command := exec.CommandContext(ctx, sandbox.OwnProgramPath, capture.TracerArgument, directory)
 	command.Stdin, command.Stderr, command.WaitDelay = o.Stdin, o.Stderr, time.Second
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if log, err = r.runTracer(command, directory, request, cmp.Or(o.Stdout, io.Discard)); err == nil && log.Error != "" {
+	startTime := time.Now()
+	if log, err = r.runTracer(command, directory, request, cmp.Or(o.Stdout, io.Discard)); err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	r.coreCount = float64(command.ProcessState.UserTime()+command.ProcessState.SystemTime()) / float64(time.Since(startTime))
+	if log.Error != "" {
 		err = errors.New(log.Error)
 	}
 	return log, cmp.Or(ctx.Err(), err)
@@ -127,12 +137,11 @@ func startPipe(data []byte) (*os.File, error) {
 	return reader, err
 }
 
-// prepareReruns sets the environment of the reruns. It returns an error if their pipes stay fully buffered.
-func (r *runner) prepareReruns(ctx context.Context) error {
-	r.request.Environment = mergeEnvironments(r.request.Environment, loopbackEnvironment)
-	libraryPath := filepath.Join(r.scratchDirectory, "line_buffering.so")
-	compiler := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-")
-	compiler.Stdin = bytes.NewReader(lineBufferingSource)
+// preloadSources makes the further runs load a library with the C sources.
+func (r *runner) preloadSources(ctx context.Context, sources ...[]byte) error {
+	libraryPath := filepath.Join(r.scratchDirectory, "preload.so")
+	compiler := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-", "-ldl")
+	compiler.Stdin = bytes.NewReader(slices.Concat(sources...))
 	err := compiler.Run()
 	if err == nil {
 		r.request.PreloadedLibrary, err = os.ReadFile(libraryPath)
@@ -177,6 +186,7 @@ func (r *runner) runReplica(ctx context.Context, rerun capture.Rerun) (_ *captur
 	if log.Error != "" {
 		log.Error += stderr.suffix
 	}
+	r.sharePayloads(log, true)
 	return log, nil
 }
 
@@ -235,13 +245,22 @@ func (r *runner) runTracer(
 	if err := errors.Join(err, controller.Close(), command.Wait()); err != nil {
 		return nil, fmt.Errorf("the tracer failed: %w", err)
 	}
-	return capture.ReadLog(directory, r.internPayload)
+	return capture.ReadLog(directory)
 }
 
-func (r *runner) internPayload(data []byte) []byte {
-	hash := xxh3.Hash(data)
-	if !bytes.Equal(r.payloads[hash], data) {
-		r.payloads[hash] = data
+// sharePayloads makes log share the data that an earlier run has written too. It copies the other data of a rerun, so
+// that the mapping of its log can be released.
+func (r *runner) sharePayloads(log *capture.Log, isRerun bool) {
+	for index := range log.Records {
+		data := &log.Records[index].Event.Data
+		hash := xxh3.Hash128(*data)
+		known, isKnown := r.payloads.Load(hash)
+		if !isKnown {
+			if isRerun {
+				*data = bytes.Clone(*data)
+			}
+			known, _ = r.payloads.LoadOrStore(hash, *data)
+		}
+		*data, _ = known.([]byte)
 	}
-	return r.payloads[hash]
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,13 +25,15 @@ import (
 type snapshotter struct {
 	server int32
 	events []trace.Event
+	// readFile returns the content of a regular file.
+	readFile func(absolutePath string) ([]byte, error)
 	// firstPaths holds the first path of each inode number.
 	firstPaths map[uint64]string
 }
 
 // takeSnapshot returns the events that build the directories, in a canonical order.
-func takeSnapshot(roots, exclusions []string) ([]trace.Event, error) {
-	var s snapshotter
+func takeSnapshot(roots, exclusions []string, readFile func(string) ([]byte, error)) ([]trace.Event, error) {
+	s := snapshotter{readFile: readFile}
 	directories := capture.Directories{Roots: roots, Exclusions: exclusions}
 	err := directories.WalkFiles(func(absolutePath string, location capture.Location) error {
 		if location.Path == "/" {
@@ -73,7 +76,7 @@ func (s *snapshotter) addEntry(absolutePath, relativePath string) error {
 		if info.Size() > persistence.MaxInitialBytes {
 			return fmt.Errorf("%s has more than %d bytes; if recovery does not need it, pass --exclude", absolutePath, int64(persistence.MaxInitialBytes))
 		}
-		data, err := os.ReadFile(absolutePath)
+		data, err := s.readFile(absolutePath)
 		if err != nil {
 			return err
 		}
@@ -117,30 +120,55 @@ func verifyTrace(t *trace.Trace, roots []string, excluded []string, scratchDirec
 	if err != nil {
 		return err
 	}
-	everything := g.NewSet()
-	for node := range persistence.Node(g.GetNodeCount()) {
-		everything.Add(node)
+	final, snapshots := image.NewBuilder(g).Build(g.NewPersistSet()), make([][]trace.Event, len(roots))
+	for server, root := range roots {
+		snapshots[server], err = takeSnapshot([]string{root}, excluded, func(absolutePath string) ([]byte, error) {
+			// A file that is equal on both sides becomes empty on both, so that its data is never copied.
+			if rebuilt, filePath := final.GetDisks()[server], absolutePath[len(root):]; hasContent(absolutePath, rebuilt, filePath) {
+				return nil, rebuilt.Truncate(filePath, 0)
+			}
+			return os.ReadFile(absolutePath)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	if err := image.NewBuilder(g).Build(everything).WriteDirectory(scratchDirectory); errors.Is(err, image.ErrLinkLeavesImage) {
+	if err := final.WriteDirectory(scratchDirectory); errors.Is(err, image.ErrLinkLeavesImage) {
 		return errors.Unwrap(err) // The temporary directory means nothing to the user.
 	} else if err != nil {
 		return err
 	}
 	for server, root := range roots {
-		rebuilt, err := takeSnapshot([]string{filepath.Join(scratchDirectory, t.Servers[server].Name)}, excluded)
+		rebuilt, err := takeSnapshot([]string{filepath.Join(scratchDirectory, t.Servers[server].Name)}, excluded, os.ReadFile)
 		if err != nil {
 			return err
 		}
-		actual, err := takeSnapshot([]string{root}, excluded)
-		if err != nil {
-			return err
-		}
-		if differingPath := findDifference(rebuilt, actual); differingPath != "" {
+		if differingPath := findDifference(rebuilt, snapshots[server]); differingPath != "" {
 			return fmt.Errorf("the trace does not rebuild %s: an untraced process or a hard link from outside changed it",
 				filepath.Join(root, differingPath))
 		}
 	}
 	return nil
+}
+
+// hasContent reports whether the real file at absolutePath equals filePath on rebuilt.
+func hasContent(absolutePath string, rebuilt disk.Disk, filePath string) bool {
+	const chunkSize = 64 << 10
+	file, err := os.Open(absolutePath)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	actual, expected := make([]byte, chunkSize), make([]byte, chunkSize)
+	for offset := int64(0); err == nil; offset += chunkSize {
+		var length int
+		length, err = file.ReadAt(actual, offset)
+		expectedLength, readErr := rebuilt.ReadAt(filePath, expected, offset)
+		if readErr != nil || !bytes.Equal(actual[:length], expected[:expectedLength]) {
+			return false
+		}
+	}
+	return errors.Is(err, io.EOF)
 }
 
 // findDifference returns a path at which two snapshots differ, or "" if they are equal.

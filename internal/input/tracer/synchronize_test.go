@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -159,23 +158,21 @@ func listOrderingMechanisms(t *testing.T, sourcePath string) string {
 
 func TestMPIRanksAreOrderedOnlyByTheirWaits(t *testing.T) {
 	const expected = "any-source barrier broadcast chain duplicate gather matched-request matched nonblocking partial-gather probe request synchronous unprofiled wildcard"
-	before, after, isReductionOrdered := strings.Cut(listOrderingMechanisms(t, "testdata/ranks.c"), " unordered-reduction")
-	if actual := before + after; actual != expected {
-		t.Fatalf("the ranks are ordered by %q, expected %q", actual, expected)
+	if actual := listOrderingMechanisms(t, "testdata/ranks.c"); actual != expected {
+		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
 	}
-	t.Run("empty-reduction", func(t *testing.T) {
-		var violation error
-		if isReductionOrdered {
-			violation = errors.New("MPI_Allreduce of 0 elements orders the ranks, expected no order")
-		}
-		testutil.ExpectKnownBug(t, "a collective that synchronizes only in the installed library counts as a wait", violation)
-	})
 }
 
 func TestCollectiveMPIOpenOrdersNothing(t *testing.T) {
-	var violation error
 	if actual := listOrderingMechanisms(t, "testdata/collective_open.c"); actual != "" {
+		t.Errorf("the ranks are ordered by %q, expected no order", actual)
+	}
+}
+
+func TestLargeMPISendOrdersNothing(t *testing.T) {
+	var violation error
+	if actual := listOrderingMechanisms(t, "testdata/large_send.c"); actual != "" {
 		violation = fmt.Errorf("the ranks are ordered by %q, expected no order", actual)
 	}
-	testutil.ExpectKnownBug(t, "messages inside MPI-IO count as a wait", violation)
+	testutil.ExpectKnownBug(t, "a send that the library does not buffer counts as a wait for the receiver", violation)
 }

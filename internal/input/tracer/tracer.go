@@ -126,7 +126,7 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 	if err := r.prepareRequest(r.Options, scratchDirectory); err != nil {
 		return err
 	}
-	if r.setup, err = takeSnapshot(r.request.Roots, r.Exclusions); err != nil {
+	if r.setup, err = takeSnapshot(r.request.Roots, r.Exclusions, os.ReadFile); err != nil {
 		return err
 	}
 	baseline, err := r.runBaseline(ctx, r.Options)
@@ -144,6 +144,9 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 	for _, pattern := range r.Exclusions {
 		text := fmt.Sprintf("the files that match --exclude %q are not judged", pattern)
 		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: trace.ExcludedNames, Text: text})
+	}
+	if baseline.HasMappedWrites {
+		r.addBound("the contents that mapped pages have at system calls")
 	}
 	r.testOrderings(ctx, baseline)
 	return ctx.Err()
@@ -174,8 +177,8 @@ func (o Options) prepareTrace() (*trace.Trace, []string, error) {
 	if len(o.Servers) == 0 || len(o.Command) == 0 {
 		return nil, nil, errors.New("tracing needs at least one server and a command")
 	}
-	if runtime.GOARCH != "amd64" {
-		return nil, nil, fmt.Errorf("tracing needs amd64, not %s; crashcut import reads other tracers", runtime.GOARCH)
+	if runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64" {
+		return nil, nil, fmt.Errorf("tracing needs amd64 or arm64, not %s; crashcut import reads other tracers", runtime.GOARCH)
 	}
 	if o.MaxRerunCount < 0 || o.HoldTime <= 0 || o.Timeout <= 0 {
 		const format = "--reruns is %d, --hold-time %v and --rerun-timeout %v; expected at least 0 and two positive times"

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -22,7 +23,7 @@ import (
 const TracerArgument = "crashcut-capture"
 
 // The files in the directory of a run.
-const requestName, recordsName, summaryName = "request", "records", "summary"
+const requestName, recordsName, dataName, summaryName = "request", "records", "data", "summary"
 
 // Request describes one run.
 type Request struct {
@@ -69,13 +70,21 @@ type Step struct {
 	Path string
 	// StartTime and EndTime are those of the entry and the return, since the program's start.
 	StartTime, EndTime time.Duration
-	// HasSucceeded is false after an error, and after a write of 0 bytes, which changes nothing either.
+	// HasSucceeded is false after an error, a write of 0 bytes, and an open that neither creates nor truncates.
 	HasSucceeded bool
+	// IsPureSync marks a step that changes nothing, so that others can execute meanwhile.
+	IsPureSync bool
 	// OutputLength is the number of bytes that a mark has printed.
 	OutputLength int64
 	// HasPeers is whether a task other than the caller's ancestor processes existed. IsAwaited is whether none did, and
 	// each ancestor was blocked without a timeout on a child or a pipe.
 	HasPeers, IsAwaited bool
+	// Launcher is empty unless the caller is an MPI rank, and otherwise names its parent. IsLauncher marks such a process.
+	Launcher   string
+	IsLauncher bool
+	// PassedBarrierCount counts the barriers of all ranks that the process had left at the entry, and EnteredBarrierCount
+	// those that it has entered at the return.
+	PassedBarrierCount, EnteredBarrierCount int
 }
 
 // Hold is the result of holding the call of one baseline step.
@@ -135,10 +144,14 @@ type Frame struct {
 // Summary is what a run returns besides its records.
 type Summary struct {
 	Steps []Step
+	// RankOutputs are the writes of MPI ranks to their launchers.
+	RankOutputs []Step
 	// Holds omits those that Rerun.Deadline has cut short.
 	Holds []Hold
 	// Input is what the program has read from its standard input.
 	Input []byte
+	// HasMappedWrites is whether a store to a mapping has changed a traced file, and HasRanks whether MPI has started any.
+	HasMappedWrites, HasRanks bool
 	Journal
 	// Error, unless empty, describes the failure of the program or its first call that is not modelled.
 	Error string
@@ -180,13 +193,33 @@ func readValues[Value any](filePath string, handleValue func(Value)) error {
 	}
 }
 
-// ReadLog returns the log of the finished run in directory. internData replaces the data of each record.
-func ReadLog(directory string, internData func([]byte) []byte) (*Log, error) {
+// ReadLog returns the log of the finished run in directory. The data of its writes is in one mapping.
+func ReadLog(directory string) (*Log, error) {
+	data, err := mapWholeFile(filepath.Join(directory, dataName))
+	if err != nil {
+		return nil, err
+	}
 	log := &Log{}
 	return log, errors.Join(
 		readValues(filepath.Join(directory, summaryName), func(summary Summary) { log.Summary = summary }),
 		readValues(filepath.Join(directory, recordsName), func(record Record) {
-			record.Event.Data = internData(record.Event.Data)
+			if event := &record.Event; event.Op == trace.Write {
+				length := min(event.Length, int64(len(data)))
+				event.Data, event.Length, data = data[:length:length], 0, data[length:]
+			}
 			log.Records = append(log.Records, record)
 		}))
+}
+
+func mapWholeFile(filePath string) ([]byte, error) {
+	file, err := os.Open(filePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return nil, err
+	}
+	return heap.MapFile(file, 0, int(info.Size()))
 }

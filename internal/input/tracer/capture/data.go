@@ -1,7 +1,11 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -15,18 +19,39 @@ import (
 // currentPosition is the offset of a transfer at the file position.
 const currentPosition = -1
 
-// readBuffers returns the first length bytes of the buffer or the I/O vector in the second argument.
-func (c *call) readBuffers(length int64) []byte {
+// dataSource writes the first length bytes of the data of a call to destination, which keeps its own errors.
+type dataSource func(destination io.Writer, length int64)
+
+func (s dataSource) readData(length int64) []byte {
+	var data bytes.Buffer
+	s(&data, length)
+	return data.Bytes()
+}
+
+func (c *call) readBuffers(length int64) []byte { return dataSource(c.copyBuffers).readData(length) }
+
+// copyBuffers is the dataSource of the buffer or the I/O vector in the second argument.
+func (c *call) copyBuffers(destination io.Writer, length int64) {
 	if !strings.Contains(c.name, "v") {
-		return c.readMemory(c.getArgument(1), int(length))
+		c.copyMemory(destination, c.getArgument(1), uint64(length))
+		return
 	}
-	var data []byte
-	for index := uint64(0); index < min(c.getArgument(2), maxVectorLength) && int64(len(data)) < length; index++ {
+	for index := uint64(0); index < min(c.getArgument(2), maxVectorLength) && length > 0; index++ {
 		address := c.getArgument(1) + index*unix.SizeofIovec
-		partLength := min(c.readWord(address+8), uint64(length)-uint64(len(data)))
-		data = append(data, c.readMemory(c.readWord(address), int(partLength))...)
+		partLength := min(c.readWord(address+8), uint64(length))
+		c.copyMemory(destination, c.readWord(address), partLength)
+		length -= int64(partLength)
 	}
-	return data
+}
+
+func (c *call) copyMemory(destination io.Writer, address, length uint64) {
+	for offset := uint64(0); offset < length; offset += bufferSize {
+		chunk := c.buffer[:min(length-offset, bufferSize)]
+		filled, err := ptrace.FillBuffer(c.task.id, address+offset, chunk)
+		c.checkAccess(err)
+		clear(chunk[len(filled):])
+		_, _ = destination.Write(chunk)
+	}
 }
 
 // maxVectorLength is UIO_MAXIOV.
@@ -44,15 +69,15 @@ func decodeWrite(offsetIndex, flagsIndex int) func(*call) {
 		if offsetIndex != noArgument {
 			offset = int64(c.getArgument(offsetIndex))
 		}
-		c.declareWrite(c.getArgument(0), offset, c.getArgument(flagsIndex), c.readBuffers)
+		c.declareWrite(c.getArgument(0), offset, c.getArgument(flagsIndex), c.copyBuffers)
 	}
 }
 
 // declareWrite handles any call that writes to descriptor. flags are those of pwritev2.
-func (c *call) declareWrite(descriptor uint64, offset int64, flags uint64, readData func(length int64) []byte) {
+func (c *call) declareWrite(descriptor uint64, offset int64, flags uint64, source dataSource) {
 	target := c.findDescriptor(descriptor)
 	if !target.isTraced() {
-		c.declareOutput(target, readData)
+		c.declareOutput(target, source.readData)
 		return
 	}
 	position, statusFlags, err := ptrace.ReadDescription(c.task.id, int32(descriptor))
@@ -75,7 +100,8 @@ func (c *call) declareWrite(descriptor uint64, offset int64, flags uint64, readD
 		if length == 0 {
 			return
 		}
-		c.addFileEvent(target, trace.Event{Op: trace.Write, Offset: offset, Data: readData(length)})
+		source(c.dataWriter, length)
+		c.addFileEvent(target, trace.Event{Op: trace.Write, Offset: offset, Length: length})
 		if lastOp.IsSync() {
 			c.addFileEvent(target, trace.Event{Op: lastOp, Offset: offset, Length: length})
 		}
@@ -98,18 +124,17 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 		if offset == currentPosition {
 			offset, _, _ = ptrace.ReadDescription(c.task.id, descriptor) // The task's call fails likewise.
 		}
-		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, func(length int64) []byte {
-			data := make([]byte, length)
+		copyData := func(destination io.Writer, length int64) {
 			source, err := os.Open(sourcePath)
 			if err == nil {
 				defer source.Close()
-				_, err = source.ReadAt(data, offset)
+				_, err = io.CopyN(destination, io.NewSectionReader(source, offset, length), length)
 			}
 			if err != nil {
 				c.rejectCall("read the copied data: %v", err)
 			}
-			return data
-		})
+		}
+		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, copyData)
 		// The data of a stream cannot be read twice. EINVAL makes the program fall back to read and write.
 		source := readStatus(sourcePath)
 		if source.getType() != unix.S_IFREG && (c.handleResult != nil || c.RecordsInput && source.getKey() == c.input) {

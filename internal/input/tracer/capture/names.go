@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -53,6 +55,7 @@ func decodeOpen(a argument) func(*call) {
 				c.addRecord(AnonymousRecord, c.findDescriptor(uint64(descriptor)).getKey(), trace.Event{})
 			}
 		case flags&(unix.O_CREAT|unix.O_TRUNC) != 0:
+			c.isPlainOpen = target.getType() != 0 && flags&unix.O_TRUNC == 0
 			c.declareStep(trace.Create, target, func(int64) {
 				if target.getType() == 0 {
 					c.addNameEvent(target, trace.Event{Op: trace.Create})
@@ -76,10 +79,16 @@ func decodeCreation(op trace.Op, a argument) func(*call) {
 	}
 }
 
+// barrierPath is what preload/relaxed_mpi.c tries to remove before and after a barrier.
+const barrierPath = "/crashcut/barrier"
+
 // decodeRemoval returns the decoder of unlink or rmdir. The type of the file tells which of them can succeed.
 func decodeRemoval(a argument) func(*call) {
 	return func(c *call) {
 		target, op := c.findOperand(a), trace.Unlink
+		if target.absolutePath == barrierPath {
+			c.task.process.barrierPhase++
+		}
 		var entries []os.DirEntry
 		if target.getType() == unix.S_IFDIR {
 			op = trace.Rmdir

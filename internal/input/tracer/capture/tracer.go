@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -20,8 +22,10 @@ import (
 )
 
 const (
-	// pollPeriod separates two tests of a hold.
-	pollPeriod = time.Millisecond
+	// The period between two tests of a hold doubles while no event arrives.
+	minPollPeriod, maxPollPeriod = 30 * time.Microsecond, 2 * time.Millisecond
+	// bufferSize is a multiple of the page size that fits in the cache of a core.
+	bufferSize = 256 << 10
 	// x32CallBit selects a second table of system calls.
 	x32CallBit = 0x40000000
 )
@@ -38,7 +42,10 @@ type tracer struct {
 	queuedCalls []*call
 	holder      holder
 
-	encoder     *gob.Encoder
+	encoder *gob.Encoder
+	// dataWriter receives the data of each write before its record, whose Event has the Length instead.
+	dataWriter  *bufio.Writer
+	buffer      [bufferSize]byte
 	recordCount int
 	// deferredRecords follow those of activeCall, whose effect their tasks may have seen.
 	deferredRecords []Record
@@ -50,6 +57,7 @@ type tracer struct {
 	isRankOutput map[FileKey]bool
 	// hasSharedMapping is set once any process has had a shared mapping of a traced file.
 	hasSharedMapping bool
+	mappedFiles      []*mappedFile
 	modules          map[string]*module
 }
 
@@ -59,11 +67,15 @@ func runTracer(request Request, directory string) error {
 	if err != nil {
 		return err
 	}
+	dataFile, err := os.Create(filepath.Join(directory, dataName))
+	if err != nil {
+		return err
+	}
 	writer := bufio.NewWriter(file)
 	t := &tracer{
 		Request: request, callTypes: listCallTypes(request), encoder: gob.NewEncoder(writer),
 		input: readStatus("/proc/self/fd/0").getKey(), output: readStatus("/proc/self/fd/1").getKey(),
-		isRankOutput: map[FileKey]bool{}, modules: map[string]*module{},
+		isRankOutput: map[FileKey]bool{}, modules: map[string]*module{}, dataWriter: bufio.NewWriter(dataFile),
 	}
 	if err := t.prepareFiles(directory); err != nil {
 		return err
@@ -76,10 +88,12 @@ func runTracer(request Request, directory string) error {
 	if err := t.serveEvents(); err != nil {
 		return err
 	}
+	t.recordStores()
 	if held := t.holder.heldCall; held != nil {
 		t.discardCalls(held.task)
 	}
-	return errors.Join(writer.Flush(), file.Close(), writeValue(filepath.Join(directory, summaryName), t.summary))
+	return errors.Join(writer.Flush(), file.Close(), t.dataWriter.Flush(), dataFile.Close(),
+		writeValue(filepath.Join(directory, summaryName), t.summary))
 }
 
 // prepareFiles starts the journal or undoes it, and records the initial files.
@@ -128,13 +142,18 @@ func (t *tracer) setError(format string, arguments ...any) {
 
 // serveEvents returns when all tasks have ended, or a rerun has an error.
 func (t *tracer) serveEvents() error {
+	pollPeriod := minPollPeriod
 	for isIdle := false; t.Rerun == nil || t.summary.Error == ""; {
 		for ; t.activeCall == nil && len(t.deferredRecords) > 0; t.deferredRecords = t.deferredRecords[1:] {
 			t.writeRecord(t.deferredRecords[0])
 		}
 		if held := t.holder.heldCall; held != nil && t.activeCall == nil {
-			if held.startRecordCount = cmp.Or(held.startRecordCount, t.recordCount); len(t.queuedCalls) == 0 {
-				t.updateHold(isIdle)
+			if held.startRecordCount == 0 {
+				t.recordStores()
+				held.startRecordCount = t.recordCount
+			}
+			if len(t.queuedCalls) == 0 {
+				t.updateHold(pollPeriod == maxPollPeriod)
 			}
 		}
 		t.startQueuedCall()
@@ -150,7 +169,10 @@ func (t *tracer) serveEvents() error {
 		} else if err != nil {
 			return err
 		}
-		if isIdle = event.TaskID == 0; !isIdle {
+		if isIdle = event.TaskID == 0; isIdle {
+			pollPeriod = min(2*pollPeriod, maxPollPeriod)
+		} else {
+			pollPeriod = minPollPeriod
 			t.handleEvent(t.getTask(event.TaskID), event.Status)
 		}
 	}
@@ -238,6 +260,7 @@ func (t *tracer) handleExit(current *task) {
 func (t *tracer) replaceProgram(leader, caller *task) {
 	p := leader.process
 	if launcherPattern.MatchString(p.program) && !launcherPattern.MatchString(caller.nextProgram) {
+		t.summary.HasRanks = true
 		t.isRankOutput[readStatus(ptrace.GetDescriptorPath(leader.id, 1)).getKey()] = true
 	}
 	if p.program = caller.nextProgram; caller != leader {
@@ -270,7 +293,7 @@ func (t *tracer) beginCall(current *task) {
 	if errors.Join(err, unix.PtraceGetRegs(current.id, &c.registers)) != nil {
 		return
 	}
-	if c.callType = t.callTypes[c.registers.Orig_rax]; c.decode == nil || message == ptrace.ForeignABIMessage {
+	if c.callType = t.callTypes[ptrace.GetCallNumber(&c.registers)]; c.decode == nil || message == ptrace.ForeignABIMessage {
 		t.setError("%s makes 32-bit system calls, which are not supported", current.process.program)
 	} else {
 		c.decodeCall()
@@ -290,7 +313,8 @@ func (t *tracer) startQueuedCall() {
 			c.decodeCall() // Its paths may name other files by now.
 		}
 		if c.step.Op != 0 {
-			if !c.isPureSync {
+			t.recordStores()
+			if !c.step.IsPureSync {
 				t.activeCall = c
 			}
 			c.startRecordCount, c.step.HasPeers = cmp.Or(c.startRecordCount, t.recordCount), t.hasPeers(c.task)
@@ -307,7 +331,7 @@ func (t *tracer) finishCall(current *task) {
 	if c == nil || unix.PtraceGetRegs(current.id, &registers) != nil {
 		return
 	}
-	result := int64(registers.Rax)
+	result := ptrace.GetResult(&registers)
 	if current.pendingCall = nil; result >= 0 && c.handleResult != nil {
 		c.handleResult(result)
 	}
@@ -316,7 +340,8 @@ func (t *tracer) finishCall(current *task) {
 	}
 	if c.step.Op != 0 {
 		c.step.StartTime, c.step.EndTime = c.entryTime, time.Since(t.startTime)
-		c.step.HasSucceeded = result > 0 || result == 0 && c.step.Op != trace.Write
+		c.step.HasSucceeded = !c.isPlainOpen && (result > 0 || result == 0 && c.step.Op != trace.Write)
+		c.step.EnteredBarrierCount = (current.process.barrierPhase + 1) / 2
 		if c.step.Op == trace.Mark {
 			c.step.OutputLength = max(result, 0)
 			if current.outputLength += c.step.OutputLength; t.Rerun != nil {

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -32,8 +34,8 @@ type call struct {
 	// decode sets the other fields. step.Op is 0 unless the call is a step. handleResult, if not nil, runs on success.
 	step         Step
 	handleResult func(result int64)
-	// isPureSync marks a step that changes nothing, so that others can execute meanwhile.
-	isPureSync bool
+	// isPlainOpen marks an open with O_CREAT of a file that exists.
+	isPlainOpen bool
 }
 
 // fileStatus is the zero value for a file that does not exist.
@@ -89,9 +91,7 @@ func (c *call) executeCall() {
 
 // denyCall makes c fail with errno instead of executing.
 func (c *call) denyCall(errno unix.Errno) {
-	skipped := c.registers
-	skipped.Orig_rax, skipped.Rax = ^uint64(0), -uint64(errno)
-	_ = unix.PtraceSetRegs(c.task.id, &skipped)
+	_ = ptrace.SkipCall(c.task.id, c.registers, errno)
 }
 
 // getArgument returns 0 for noArgument.
@@ -195,18 +195,32 @@ func (c *call) resolvePath(directory int32, rest string, followsLastLink bool) o
 
 // declareStep makes c a step on target.
 func (c *call) declareStep(op trace.Op, target operand, handleResult func(result int64)) {
-	c.step, c.handleResult = Step{Task: c.task.name, Op: op, Path: target.absolutePath}, handleResult
+	c.step, c.handleResult = c.newStep(op, target), handleResult
 }
 
-func (c *call) addRecord(kind RecordKind, file FileKey, event trace.Event) {
+func (c *call) newStep(op trace.Op, target operand) Step {
+	p := c.task.process
+	step := Step{Task: c.task.name, Op: op, Path: target.absolutePath, IsLauncher: launcherPattern.MatchString(p.program)}
+	if p.parent != nil && launcherPattern.MatchString(p.parent.program) {
+		step.Launcher, step.PassedBarrierCount = p.parent.name, p.barrierPhase/2
+	}
+	return step
+}
+
+func (c *call) newRecord(kind RecordKind, file FileKey, event trace.Event) Record {
 	p := c.task.process
 	record := Record{kind, event, file, c.task.name, p.name, c.name, p.program, nil, 0}
 	if c.RecordsStacks && event.Op != 0 {
 		record.Stack = c.unwindStack()
 	}
-	if c.isPureSync {
+	if c.step.IsPureSync {
 		record.StartIndex = c.startRecordCount
 	}
+	return record
+}
+
+func (c *call) addRecord(kind RecordKind, file FileKey, event trace.Event) {
+	record := c.newRecord(kind, file, event)
 	if c.activeCall == nil || c.activeCall == c {
 		c.writeRecord(record)
 	} else {
@@ -217,6 +231,7 @@ func (c *call) addRecord(kind RecordKind, file FileKey, event trace.Event) {
 // addFileEvent records an event on the inode of target.
 func (c *call) addFileEvent(target operand, event trace.Event) {
 	event.Process = target.Server
+	c.invalidatePages(target.getKey(), event)
 	c.addRecord(EventRecord, target.getKey(), event)
 }
 

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -7,6 +9,8 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/frame"
 	"github.com/prometheus/procfs"
+
+	"lakemoor.example/crashcut/internal/base/ptrace"
 )
 
 // module holds the unwind tables of an ELF file. They are empty if the file cannot be read, which ends a stack there.
@@ -63,14 +67,10 @@ func (m *module) findSymbol(address uint64) string {
 
 // unwindStack returns the frames of the caller, as far as the call frame information of their modules leads.
 func (c *call) unwindStack() (stack []Frame) {
-	// The numbers of DWARF. Compilers compute the frame address from one of the first three registers.
-	const baseRegister, framePointer, stackPointer, returnAddress, maxDepth = 3, 6, 7, 16, 256
-	registers := map[uint64]uint64{
-		baseRegister: c.registers.Rbx, framePointer: c.registers.Rbp,
-		stackPointer: c.registers.Rsp, returnAddress: c.registers.Rip,
-	}
+	const maxDepth = 256
+	registers, returnAddress := ptrace.GetFrameRegisters(&c.registers), c.registers.PC()
 	for mappings := c.listMappings(); len(stack) < maxDepth; {
-		pointer := uintptr(registers[returnAddress] - 1) // A return address follows its call.
+		pointer := uintptr(returnAddress - 1) // A return address follows its call.
 		index := slices.IndexFunc(mappings, func(m *procfs.ProcMap) bool {
 			return m.StartAddr <= pointer && pointer < m.EndAddr
 		})
@@ -89,7 +89,9 @@ func (c *call) unwindStack() (stack []Frame) {
 			break
 		}
 		rules, err := entry.EstablishFrame(address)
-		if err != nil || rules.CFA.Rule != frame.RuleCFA || rules.Regs[returnAddress].Rule != frame.RuleOffset {
+		// Only the innermost function can keep its return address in a register.
+		if err != nil || rules.CFA.Rule != frame.RuleCFA ||
+			len(stack) > 1 && rules.Regs[ptrace.ReturnAddressNumber].Rule != frame.RuleOffset {
 			break
 		}
 		frameAddress := registers[rules.CFA.Reg] + uint64(rules.CFA.Offset)
@@ -98,7 +100,7 @@ func (c *call) unwindStack() (stack []Frame) {
 				registers[number] = c.readWord(frameAddress + uint64(rule.Offset))
 			}
 		}
-		registers[stackPointer] = frameAddress
+		registers[ptrace.StackPointerNumber], returnAddress = frameAddress, registers[ptrace.ReturnAddressNumber]
 	}
 	return stack
 }

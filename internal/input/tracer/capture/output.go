@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -18,6 +20,7 @@ func (c *call) declareOutput(target operand, readData func(length int64) []byte)
 		c.declareStep(trace.Mark, target, func(length int64) { c.addOutput(readData(length)) })
 	} else if c.isRankOutput[target.getKey()] {
 		c.handleResult = func(length int64) {
+			c.summary.RankOutputs = append(c.summary.RankOutputs, c.newStep(trace.Mark, target))
 			c.addRecord(RankOutputRecord, target.getKey(), trace.Event{Op: trace.Mark, Data: readData(length)})
 		}
 	}

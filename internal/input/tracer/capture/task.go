@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -17,6 +19,8 @@ type process struct {
 	parent        *process
 	// hasTimer is set once the process has armed a timer whose signal can end any of its waits.
 	hasTimer bool
+	// barrierPhase counts the entries and the returns of its barriers.
+	barrierPhase int
 	// splicedOutput is the buffer of the last vmsplice to the standard output, which a write may repeat.
 	splicedOutput []byte
 }
@@ -73,9 +77,9 @@ func (t *task) readState() taskState {
 	const futexCommandMask, futexWait, futexWaitBitset = 0x7f, 0, 9
 	state, expectedLetter := runnableState, "S"
 	switch number {
-	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, unix.SYS_PAUSE:
+	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, pauseCall:
 		state = awaitingState
-	case unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3:
+	case vforkCall, unix.SYS_CLONE, unix.SYS_CLONE3:
 		state, expectedLetter = awaitingState, "D"
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV:
 		if readStatus(ptrace.GetDescriptorPath(t.id, int32(first))).getType() == unix.S_IFIFO {

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -58,5 +60,5 @@ func (j *Journal) replaceDescriptor(descriptor int) (err error) {
 	if file.Offset != 0 {
 		_, err = unix.Seek(replacement, file.Offset, io.SeekStart)
 	}
-	return errors.Join(err, unix.Dup2(replacement, descriptor), unix.Close(replacement))
+	return errors.Join(err, unix.Dup3(replacement, descriptor, 0), unix.Close(replacement))
 }

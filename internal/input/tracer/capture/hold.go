@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package capture
 
 import (
@@ -80,7 +82,7 @@ func (h *holder) computeEndTime() time.Duration {
 	}
 	for task, gap := range gaps {
 		endTime = max(endTime, h.clock.time+gapFactor*gap.adjacent, h.switchTime+gapFactor*gap.next,
-			h.stepTimes[task]+gapFactor*gap.own)
+			h.stepTimes[task]+gap.own)
 	}
 	return endTime + h.HoldTime
 }
