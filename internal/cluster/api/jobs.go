@@ -167,6 +167,8 @@ type Job struct {
 	FindingCount       int       `json:"finding_count"`
 	CommittedUnitCount int64     `json:"committed_unit_count"`
 	PendingUnitCount   int       `json:"pending_unit_count"`
+	// Cost is Submission.Cost, or that of the recorded trace.
+	Cost int64 `json:"cost"`
 }
 
 // NewRejectedJob returns what stands for an input without a job in a list of jobs.

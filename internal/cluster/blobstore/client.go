@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,6 +51,8 @@ type Client struct {
 	// uploadSlots bounds the large uploads, each of which holds its compressed blob.
 	uploadSlots *semaphore.Weighted
 	bases       baseSet
+	// receiptTimes maps the address of a node to its exchange.receiptTime.
+	receiptTimes sync.Map
 
 	mutex         sync.Mutex
 	nodes         []string
@@ -205,7 +208,8 @@ func (c *Client) getJSON(ctx context.Context, address, path string, value any) e
 
 // sendExchange runs an exchange with a storage node and records whether the node answered.
 func (c *Client) sendExchange(ctx context.Context, request exchange) error {
-	request.revokedKeys = c.getRevokedKeys()
+	receiptTime, _ := c.receiptTimes.LoadOrStore(request.address, new(atomic.Pointer[time.Time]))
+	request.revokedKeys, request.receiptTime = c.getRevokedKeys(), receiptTime.(*atomic.Pointer[time.Time])
 	err := request.runExchange(ctx, c.httpClient)
 	if _, isResponse := errors.AsType[*remoteError](err); err == nil || isResponse {
 		c.mutex.Lock()

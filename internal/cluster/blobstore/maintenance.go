@@ -19,6 +19,10 @@ const (
 	scrubPeriod = 2 * time.Minute
 	// scrubTimeShare bounds scrubbing to this fraction of the maintenance interval.
 	scrubTimeShare = 20
+	// A round takes time for each copy, so a node that has its share waits one more interval per copiesPerInterval.
+	copiesPerInterval = 20_000
+	// concurrentVerificationCount hides the latency of the disk while an operator waits.
+	concurrentVerificationCount = 16
 )
 
 var errIncoming = errors.New("the copy is still being received")
@@ -34,16 +38,25 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	for {
 		delay := s.config.MaintenanceInterval
+		var requests <-chan struct{}
 		if err := s.maintainCopies(ctx); err != nil && ctx.Err() == nil {
 			s.config.Logger.Debug("blob maintenance is postponed", "error", err)
 			delay /= 5
+		} else if s.repair.getStatus().IsComplete {
+			delay, requests = s.getIdleInterval(), s.verificationRequests
 		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-requests:
 		case <-time.After(delay):
 		}
 	}
+}
+
+func (s *Service) getIdleInterval() time.Duration {
+	copyCount, _ := s.store.getUsage()
+	return s.config.MaintenanceInterval * time.Duration(1+copyCount/copiesPerInterval)
 }
 
 func (s *Service) maintainCopies(ctx context.Context) error {
@@ -129,17 +142,27 @@ func (s *Service) omitReplaceableCopies(ctx context.Context, isLive map[digest.H
 // scrubCopies verifies the next few copies that were not read within maximumAge, or all if that is 0. It returns
 // an error for each copy that is neither intact nor removed.
 func (s *Service) scrubCopies(ctx context.Context, hashes []digest.Hash, maximumAge time.Duration) (failures []error) {
-	deadline := time.Now().Add(s.config.MaintenanceInterval / scrubTimeShare)
-	for range hashes {
+	deadline := time.Now().Add(s.getIdleInterval() / scrubTimeShare)
+	var group errgroup.Group
+	if group.SetLimit(1); maximumAge == 0 {
+		group.SetLimit(concurrentVerificationCount)
+	}
+	failures = make([]error, len(hashes))
+	for index := range hashes {
 		s.scrubOffset = (s.scrubOffset + 1) % len(hashes)
-		err := s.reportCorruption(s.store.verifyCopy(hashes[s.scrubOffset], maximumAge))
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			s.config.Logger.Error("blob verification failed", "error", err)
-			failures = append(failures, err)
-		}
+		hash := hashes[s.scrubOffset]
+		group.Go(func() error {
+			if err := s.reportCorruption(s.store.verifyCopy(hash, maximumAge)); !errors.Is(err, ErrNotFound) {
+				failures[index] = err
+			}
+			return failures[index]
+		})
 		if maximumAge > 0 && time.Now().After(deadline) || ctx.Err() != nil {
 			break
 		}
+	}
+	if err := group.Wait(); err != nil {
+		s.config.Logger.Error("blob verification failed", "error", err)
 	}
 	return failures
 }

@@ -17,7 +17,7 @@ func (c *Client) getRequiredCopyCount(nodes []string) int {
 func (c *Client) isCoordinator(node string) bool { return slices.Contains(c.listCoordinators(), node) }
 
 // isDurable reports whether synced copies on holders, a subset of nodes, permit an acknowledgement. One must be on a
-// coordinator, because a backup consists of the coordinators' directories.
+// coordinator, because a restore may have only the coordinators' directories.
 func (c *Client) isDurable(holders, nodes []string) bool {
 	// A developer's credential may name only replaced coordinators. The leader tests again before it commits.
 	return len(holders) >= c.getRequiredCopyCount(nodes) &&

@@ -122,6 +122,12 @@ func (s *Service) replicateBlob(ctx context.Context, hash digest.Hash) error {
 // sendCopy observes ctx only until the transfer begins.
 func (s *Service) sendCopy(ctx context.Context, node string, hash digest.Hash) error {
 	if s.store.getCopySize(hash) >= credentials.MinimumBulkBytes {
+		// Where the links between nodes are slow, the client sends the blob to the next node, whose copy is then the second.
+		probeContext, cancel := context.WithTimeout(ctx, responseTimeout)
+		defer cancel()
+		if s.confirmsCopy(probeContext, node, hash) {
+			return nil
+		}
 		stored, _ := s.copySlots.LoadOrStore(node, semaphore.NewWeighted(maximumConcurrentCopies))
 		slots := stored.(*semaphore.Weighted)
 		if err := slots.Acquire(ctx, 1); err != nil {

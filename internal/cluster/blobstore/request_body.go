@@ -20,3 +20,22 @@ func (b deadlineBody) Read(buffer []byte) (int, error) {
 	defer timer.Stop()
 	return b.ReadCloser.Read(buffer)
 }
+
+const receiptInterval = time.Second
+
+// receiptBody is a request body that sends the status 100 once per receiptInterval while its bytes arrive. An HTTP/2
+// client buffers a whole body, so only these receipts tell it a slow link from a node that does not read.
+type receiptBody struct {
+	io.ReadCloser
+	writer http.ResponseWriter
+	sentAt time.Time
+}
+
+func (b *receiptBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 && time.Since(b.sentAt) >= receiptInterval {
+		b.writer.WriteHeader(http.StatusContinue)
+		b.sentAt = time.Now()
+	}
+	return count, err
+}

@@ -77,6 +77,8 @@ type Service struct {
 	baseStores         singleflight.Group
 	// restorations merges the concurrent calls of restoreCopies for one blob, such as a target that many jobs name.
 	restorations singleflight.Group
+	// verificationRequests ends the wait for the next round of maintenance.
+	verificationRequests chan struct{}
 	// scrubOffset is the position in the live blobs at which the next round of scrubbing starts.
 	scrubOffset int
 	// incompleteRoundCounts has the number of consecutive rounds in which each other node has lacked a part of its share.
@@ -96,8 +98,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, DefaultMaintenanceInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{config: config, client: NewClient(config.Credential), mux: http.NewServeMux(),
-		tracker:          tracker{sources: map[digest.Hash][]source{}},
-		inlineStoreSlots: semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
+		verificationRequests: make(chan struct{}, 1),
+		tracker:              tracker{sources: map[digest.Hash][]source{}},
+		inlineStoreSlots:     semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
 	err := claimDirectory(config.Directory, config.Credential.GetClusterID())
 	if err != nil {
 		return nil, err
@@ -139,6 +142,8 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 1 {
 		request = request.Clone(request.Context()) // The server examines the original body after the handler.
 		request.Body = deadlineBody{request.Body, http.NewResponseController(writer), cmp.Or(s.config.bodyTimeout, slowTimeout)}
+	} else {
+		request.Body = &receiptBody{request.Body, writer, time.Now()}
 	}
 	s.mux.ServeHTTP(writer, request)
 }

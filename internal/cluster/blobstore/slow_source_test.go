@@ -76,41 +76,23 @@ func TestSmallUploadOutlastsTheStallTimeout(t *testing.T) {
 	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, 2*maximumInlineBytes)))(t)
 }
 
-// pacedBody delivers 1 MiB a second until deadline.
-type pacedBody struct {
-	io.ReadCloser
-	deadline time.Time
-}
-
-func (b pacedBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	time.Sleep(min(time.Second*time.Duration(count)>>20, time.Until(b.deadline)))
-	return count, err
-}
-
-// Replication takes 16 s, and the client's timeout is 13 s.
-func TestUploadIsNotRepeatedWhileItIsReplicated(t *testing.T) {
+func TestUploadIsRepeatedOnlyForTheRequiredCopies(t *testing.T) {
 	t.Parallel()
-	const size = 25 << 20
 	cluster := startCluster(t, 3)
 	var uploadCount atomic.Int64
 	for _, node := range cluster.nodes {
 		node.setHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, copySuffix) {
-				request = request.Clone(request.Context())
-				request.Body = pacedBody{request.Body, time.Now().Add(16 * time.Second)}
-			} else if request.Method == http.MethodPut && uploadCount.Add(1) > 1 {
-				http.Error(writer, "the upload was repeated", http.StatusForbidden)
+				<-t.Context().Done() // No link between nodes is slower.
+				return
+			} else if request.Method == http.MethodPut && uploadCount.Add(1) > durableCopyCount {
+				http.Error(writer, "the upload was repeated too often", http.StatusForbidden)
 				return
 			}
 			node.ServeHTTP(writer, request)
 		}))
 	}
-	_, err := cluster.newClient().UploadBytes(t.Context(), generateContent(1, size))
-	if err != nil && uploadCount.Load() < 2 {
-		t.Fatal(err)
-	}
-	testutil.ExpectKnownBug(t, "a large upload is repeated on slow links between nodes", err)
+	testutil.RequireValue(cluster.newClient().UploadBytes(t.Context(), generateContent(1, 25<<20)))(t)
 }
 
 func TestUploadLeavesANodeThatReplicatesSlowly(t *testing.T) {

@@ -112,6 +112,12 @@ func (r *repairStatus) finishRound(scannedAt time.Time, failures []error) {
 
 func (s *Service) getStatus(maximumAge time.Duration) nodeStatus {
 	isVerified := maximumAge > 0 && s.repair.requireVerification(maximumAge)
+	if maximumAge > 0 && !isVerified {
+		select {
+		case s.verificationRequests <- struct{}{}:
+		default:
+		}
+	}
 	status := nodeStatus{BlobStatus: s.repair.getStatus(), StorageNodes: s.config.Credential.StorageNodes}
 	status.IsVerified = isVerified
 	if maximumAge > 0 && status.IsComplete {

@@ -1,13 +1,17 @@
 package blobstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -72,6 +76,8 @@ type exchange struct {
 	requiresMinimumRate bool
 	// revokedKeys has the credentials that the server must not have.
 	revokedKeys map[string]bool
+	// receiptTime, unless nil, is shared by the exchanges with one server, and is that of its latest receipt; see receiptBody.
+	receiptTime *atomic.Pointer[time.Time]
 	// receive, if not nil, consumes a response with a status below 400.
 	receive func(header http.Header, body io.Reader) error
 }
@@ -79,7 +85,8 @@ type exchange struct {
 func (e exchange) runExchange(ctx context.Context, client *http.Client) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(e.timeout, func() { cancel(errTimeout) })
+	timer := time.NewTimer(e.timeout)
+	ctx = e.watchTimer(ctx, timer, cancel)
 	defer timer.Stop()
 	defer func() {
 		if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errTimeout) || errors.Is(cause, errRevokedServer)) {
@@ -118,6 +125,31 @@ func (e exchange) runExchange(ctx context.Context, client *http.Client) (err err
 		return e.receive(response.Header, &minimumRateReader{reader: body})
 	}
 	return e.receive(response.Header, body)
+}
+
+// watchTimer calls cancel when timer expires, unless the server has received part of a request within e.timeout. That
+// may be another request, behind which this one waits on their connection.
+func (e exchange) watchTimer(ctx context.Context, timer *time.Timer, cancel context.CancelCauseFunc) context.Context {
+	receiptTime := cmp.Or(e.receiptTime, new(atomic.Pointer[time.Time]))
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-timer.C:
+				if latest := receiptTime.Load(); latest != nil && time.Since(*latest) < e.timeout && e.body != nil {
+					timer.Reset(e.timeout - time.Since(*latest))
+				} else {
+					cancel(errTimeout)
+				}
+			}
+		}
+	}()
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		if status == http.StatusContinue {
+			receiptTime.Store(new(time.Now()))
+		}
+		return nil
+	}})
 }
 
 // minimumRateReader counts only the time inside Read, so a slow consumer does not count against the source.

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
 // maximumBufferedBytes is the largest blob that is compressed in memory instead of to a temporary file.
@@ -114,9 +113,8 @@ func (c *Client) sendEncodedBlob(
 	var failures []error
 	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(nodes), isUnresponsive), slices.DeleteFunc(nodes, isResponsive)) {
 		timeout := getWriteTimeout(encoded.Size())
-		// HTTP/2 reads a body in large chunks, which hides the progress on a developer's slow link. Its pings detect a dead node.
-		if c.UsesDeltas && encoded.Size() < credentials.MinimumBulkBytes && isResponsive(node) {
-			timeout = 2 * slowTimeout
+		if len(failures) == len(nodes)-1 { // No other node remains to be tried.
+			timeout += slowTimeout
 		}
 		err := c.sendExchange(ctx, exchange{method: http.MethodPut, address: node, path: getBlobPath(hash) + suffix, body: encoded,
 			timeout: timeout})

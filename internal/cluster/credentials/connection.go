@@ -85,6 +85,9 @@ func (c *Credential) NewHTTPServer(handler http.Handler) *http.Server {
 		TLSConfig:         c.NewServerTLS(),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * transferTimeouts.Idle,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: 6 * transferTimeouts.ReadIdle, PingTimeout: 3 * transferTimeouts.Ping},
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout: 6 * transferTimeouts.ReadIdle, PingTimeout: 3 * transferTimeouts.Ping,
+			MaxReadFrameSize: minimumFrameBytes, // A handler sees no byte of an incomplete frame.
+		},
 	}
 }

@@ -70,7 +70,7 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: summary},
 			Spec: record.GetSpec(), Developer: record.Developer, Batch: record.Batch,
-			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
+			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt, Cost: summary.GetCost(record.Cost),
 			FindingCount: len(summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
 		view.ReplacedBy, view.Report.Verdict = record.ReplacedBy, view.Report.GetVerdict()

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
 
 // On a slow link, a large transmission can outlast the election timeout, so heartbeats bypass it. That also keeps a leader whose
-// successor would have faster links. So the bypass has a limit per term, which doubles each time that it has been reached.
+// successor would have faster links. So the bypass has a limit per transmission, which doubles after each term that
+// has reached it.
 const (
 	// slowSendDuration is the age from which a large transmission counts toward the limit.
 	slowSendDuration   = electionTicks * TickInterval / 2
@@ -18,12 +20,13 @@ type sendQueue struct {
 	envelopes chan Envelope
 	// largeSendStart is nil unless a transmission of at least LargeSendSize is in progress.
 	largeSendStart atomic.Pointer[time.Time]
+	deliveryCount  atomic.Int64
 }
 
 // link has the queues for one slot. Its methods run on the goroutine of the node.
 type link struct {
 	ordered, bypass sendQueue
-	// slowTickCount is the number of ticks of term in which ordered had a slow transmission.
+	// slowTickCount is the number of ticks of term for which the transmission of ordered has been slow.
 	term                         uint64
 	slowTickCount, doublingCount int
 }
@@ -39,6 +42,8 @@ func (l *link) countTick(term uint64) {
 	}
 	if start := l.ordered.largeSendStart.Load(); start != nil && time.Since(*start) > slowSendDuration {
 		l.slowTickCount++
+	} else if !l.hasReachedLimit() {
+		l.slowTickCount = 0
 	}
 }
 
@@ -47,4 +52,17 @@ func (l *link) selectQueue(envelope *Envelope) *sendQueue {
 		return &l.bypass
 	}
 	return &l.ordered
+}
+
+// cancelAfterTimeout calls cancel after timeout, or later while the destination keeps receiving the bypass. It returns when ctx ends.
+func (l *link) cancelAfterTimeout(ctx context.Context, timeout time.Duration, cancel func()) {
+	for deliveryCount := int64(-1); deliveryCount != l.bypass.deliveryCount.Load(); timeout = sendTimeout {
+		deliveryCount = l.bypass.deliveryCount.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(timeout):
+		}
+	}
+	cancel()
 }

@@ -149,7 +149,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	for slot := range links {
 		for _, queue := range []*sendQueue{&links[slot].ordered, &links[slot].bypass} {
 			queue.envelopes = make(chan Envelope, envelopeQueueLength)
-			background.Go(func() { r.sendEnvelopes(ctx, queue) })
+			background.Go(func() { r.sendEnvelopes(ctx, &links[slot], queue) })
 		}
 	}
 	ticker := time.NewTicker(TickInterval)
@@ -221,7 +221,7 @@ func (r *Replica) startSnapshot(background *sync.WaitGroup) chan Snapshot {
 }
 
 // sendEnvelopes transmits the envelopes of queue in order, several at a time.
-func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
+func (r *Replica) sendEnvelopes(ctx context.Context, destination *link, queue *sendQueue) {
 	for halvingCount := 0; ; {
 		var batch []Envelope
 		size := 0
@@ -237,7 +237,9 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
 			}
 		}
 		last := batch[len(batch)-1]
-		sendContext, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second)
+		sendContext, cancel := context.WithCancel(ctx)
+		timeout := sendTimeout + time.Duration(size/(minimumBandwidth>>halvingCount))*time.Second
+		go destination.cancelAfterTimeout(sendContext, timeout, cancel)
 		if size >= LargeSendSize {
 			queue.largeSendStart.Store(new(time.Now()))
 		}
@@ -250,6 +252,9 @@ func (r *Replica) sendEnvelopes(ctx context.Context, queue *sendQueue) {
 		}
 		cancel()
 		isDelivered := err == nil
+		if isDelivered {
+			queue.deliveryCount.Add(1)
+		}
 		// An error of enqueueInput means that the replica has stopped.
 		if isDelivered && answer != nil {
 			_ = r.enqueueInput(ctx, func() error { return r.node.ReceiveAnswer(answer) })

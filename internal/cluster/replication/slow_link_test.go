@@ -10,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSnapshotArrivesOverASlowLink(t *testing.T) {
@@ -32,7 +30,7 @@ func TestSnapshotArrivesOverASlowLink(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		if replica.sendEnvelopes(ctx, &sendQueue{envelopes: queue}); deliveryCount == 0 {
+		if replica.sendEnvelopes(ctx, &link{}, &sendQueue{envelopes: queue}); deliveryCount == 0 {
 			t.Errorf("all %d attempts have timed out", attemptCount)
 		}
 	})
@@ -115,14 +113,11 @@ func TestEntryThatOutlastsTheBypassIsCommitted(t *testing.T) {
 
 func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 	for _, slotCount := range []int{3, 5} {
-		for bandwidth, entrySizes := range map[int][]int{60 << 10: {20 << 10, 70 << 10}, 160 << 10: {200 << 10, 330 << 10}} {
+		for bandwidth, entrySizes := range map[int][]int{60 << 10: {20 << 10, 70 << 10, 330 << 10}, 160 << 10: {200 << 10, 330 << 10}} {
 			for _, entrySize := range entrySizes {
 				requireNoError(t, commitInOneTerm(t, slotCount, bandwidth, entrySize))
 			}
 		}
-		t.Run("beyond the limit of the bypass", func(t *testing.T) {
-			testutil.ExpectKnownBug(t, "transmissions of over 10 s cause elections", commitInOneTerm(t, slotCount, 60<<10, 330<<10))
-		})
 	}
 }
 
@@ -142,7 +137,7 @@ func commitInOneTerm(t *testing.T, slotCount, bandwidth, entrySize int) (violati
 			}
 		}
 		time.Sleep(time.Minute)
-		if ratio := sentSize.Load() / int64(2*entrySize*(slotCount-1)); ratio > maximumHalvingCount {
+		if ratio := sentSize.Load() / int64(2*entrySize*(slotCount-1)); ratio > 1 {
 			t.Errorf("each entry of %d bytes was sent %d times", entrySize, ratio)
 		}
 		for _, replica := range replicas {
