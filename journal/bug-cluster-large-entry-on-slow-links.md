@@ -11,7 +11,8 @@ Found by the independent test of the cluster at bccd09f.
 - **Failed first:** an unlimited bypass. It kept a leader whose link alone was slow. Only a Go test at 8 KiB/s shows that; on real processes,
   one gap of 47 s did not repeat. A leader cannot tell
   which end is slow, so the bypass ends after 10 s of slow transmissions in a term, and that limit doubles each time that it is reached.
-- **Open:** beyond that limit, slow links still cause elections until it has doubled enough. That part of the first test is expected to fail.
-- **Result:** no election at 2 and 4 Mbit/s, and two at 1 Mbit/s, where the entry takes 45 s because the first attempts still time out.
+- **Then:** at 1 Mbit/s two elections remained, because the first attempts timed out and together reached the limit. A transmission now
+  continues while the bypass reaches its peer, and the limit applies to each one. At 60 KiB/s, 330 KiB are sent once instead of three times.
+  One transmission of over 10 s still causes an election, on purpose.
 - **Cost:** a leader with the only slow link is replaced 10 s later than before. No format changes.
 - **Tests:** `TestLargeEntryOnSlowLinksCausesNoElection`, `TestLeaderWithTheOnlySlowLinkIsReplaced` and `TestEntryThatOutlastsTheBypassIsCommitted`.

@@ -14,10 +14,10 @@ committed an entry that stopped both of its earlier peers.
 | a random ID in a header, under the same authority | Developers keep their credentials after a restore. But a credential that was revoked after the backup is valid again, and the blob, table and worker protocols each need a check. Not built |
 | the fingerprint of the authority, and a new authority per restore | **Chosen.** Each TLS handshake checks it, the credentials of all releases already have one, and a restore needs no surviving secret. It costs a `cluster issue` per developer after a restore |
 
-A rotation of the authority will need the ID as a field of the credential.
+Credentials carry the ID as a field, so that it outlasts a [rotation](credential-rotation.md).
 
-A member is its slot and the number of that slot's committed replacements, which disks and envelopes already had. Certificates do not name it, because all
-coordinators share one credential, and a replacement must not need the authority.
+A member is its slot and the number of that slot's committed replacements, which disks and envelopes already had. A certificate names it only
+with `--member-id`: released clusters share one credential among all coordinators, and replace one without the authority.
 
 ## Founding
 
@@ -41,7 +41,8 @@ They may be of two histories, and Raft would splice two logs that agree in a ter
 
 A server never reports its own revocation. A client therefore asks its listed coordinators beside its first call, and accepts no
 answer before a majority has answered or all have been tried. One that reaches only the revoked server has no other source. Requiring
-the majority would lock out each credential that lists two replaced machines. Short-lived certificates would bound the remaining case.
+the majority would lock out each credential that lists two replaced machines. That case is a limit of any client: it
+receives the same messages whether or not the revocation has happened, so it must accept both or refuse both. `--lifetime` bounds it.
 
 ## What is no longer detected
 

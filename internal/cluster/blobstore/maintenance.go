@@ -142,7 +142,7 @@ func (s *Service) omitReplaceableCopies(ctx context.Context, isLive map[digest.H
 // scrubCopies verifies the next few copies that were not read within maximumAge, or all if that is 0. It returns
 // an error for each copy that is neither intact nor removed.
 func (s *Service) scrubCopies(ctx context.Context, hashes []digest.Hash, maximumAge time.Duration) (failures []error) {
-	deadline := time.Now().Add(s.getIdleInterval() / scrubTimeShare)
+	deadline := time.Now().Add(s.config.MaintenanceInterval / scrubTimeShare)
 	var group errgroup.Group
 	if group.SetLimit(1); maximumAge == 0 {
 		group.SetLimit(concurrentVerificationCount)
