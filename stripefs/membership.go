@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -50,19 +49,13 @@ type memberStatus struct {
 	Membership membership
 	// HoldsEarlierObjects is whether the server has not joined yet, but has files or directories.
 	HoldsEarlierObjects bool
-	// BootVerifier differs between any two starts of servers.
-	BootVerifier string
 }
 
 // readMembership returns nil for a disk that StartMember has never used, and an error for that of another server.
 func readMembership(local disk.Disk, server int) (*membership, error) {
-	text, err := readAttribute(local, formatPath, membershipAttribute)
-	if text == "" {
-		return nil, err
-	}
 	stored := new(membership)
-	if err := json.Unmarshal([]byte(text), stored); err != nil {
-		return nil, fmt.Errorf("%s: invalid attribute %s=%q: %w", formatPath, membershipAttribute, text, syscall.EUCLEAN)
+	if exists, err := readJSONAttribute(local, membershipAttribute, stored); !exists || err != nil {
+		return nil, err
 	}
 	if stored.Server != server {
 		return nil, fmt.Errorf("the directory belongs to %s, not to %s", GetServerName(stored.Server), GetServerName(server))
@@ -74,9 +67,9 @@ func appendAddressee(message []byte, clusterID string, server int) []byte {
 	return append(append(message, clusterID...), byte(server))
 }
 
-// StartMember is StartServer for a server that clients reach by its address. It refuses the disk of
+// StartMember is StartRestartableServer for a server that clients reach by its address. It refuses the disk of
 // another server, and clients refuse it under a wrong index, in another cluster or on a replaced disk.
-// newClusterID must be unique. It is the boot verifier, and the cluster's ID at the first start of metadata0.
+// newClusterID must be unique. It becomes the cluster's ID at the first start of metadata0.
 func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (wire.Handler, error) {
 	m, err := startMember(server, local, host, model, newClusterID)
 	if err != nil {
@@ -85,22 +78,28 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 	return m.handleMessage, nil
 }
 
+// StartProcess is StartMember in real time. The caller calls stop after the last request.
+func StartProcess(
+	server int, local disk.Disk, host wire.Host, model, newClusterID string,
+) (handler wire.Handler, stop func() error, err error) {
+	m, err := startMember(server, local, host, model, newClusterID)
+	if err != nil {
+		return nil, nil, err
+	}
+	m.server.flushesPeriodically = true
+	return m.handleMessage, m.server.stopCleanly, nil
+}
+
 func startMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (*member, error) {
 	stored, err := readMembership(local, server)
 	if err != nil {
 		return nil, err
 	}
-	if err := requireNoIntent(local); err != nil {
-		return nil, err
-	}
 	initial := membership{Server: server, IsNew: CheckFormat(local) != nil}
 	m := &member{disk: local}
-	if m.handler, err = StartServer(server, local, host, model); err != nil {
+	if m.server, err = startRestartableServer(server, local, host, model); err != nil {
 		return nil, err
 	}
-	m.writeLeases = &writeLeases{handler: m.handler, host: host, files: map[ID]map[writeKey]*writeLease{}}
-	m.replyCache = newReplyCache(newFencingHandler(m.writeLeases.handleMessage), host, newClusterID)
-	m.handler = m.replyCache.handleMessage
 	if stored != nil {
 		m.membership = *stored
 		return m, nil
@@ -114,10 +113,8 @@ func startMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 // member guards the handler of one server.
 type member struct {
 	membership
-	disk        disk.Disk
-	handler     wire.Handler
-	replyCache  *replyCache
-	writeLeases *writeLeases
+	disk   disk.Disk
+	server *restartableServer
 }
 
 func (m *member) storeMembership(changed membership) error {
@@ -142,7 +139,7 @@ func (m *member) handleMessage(message []byte) ([]byte, error) {
 		}
 	}
 	if body, isAddressee := bytes.CutSuffix(message, appendAddressee(nil, m.ClusterID, m.Server)); isAddressee && m.ClusterID != "" {
-		return m.handler(body)
+		return m.server.handleMessage(body)
 	}
 	return []byte{}, nil
 }
@@ -158,7 +155,6 @@ func (m *member) handleHandshake(in *handshakeRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	status.BootVerifier = m.replyCache.bootVerifier
 	return wire.Encode(status)
 }
 
@@ -179,23 +175,12 @@ type memberNetwork struct {
 	wire.Network
 	// clusterID is empty before the handshake.
 	clusterID string
-	// fence is nil unless the client holds one.
-	fence         *fence
-	bootVerifiers [ServerCount]string
-	attemptState
-	write announcedWrite
 }
 
 // NewMemberNetwork returns a view of network whose requests the servers from StartMember accept.
 func NewMemberNetwork(network wire.Network) wire.Network { return &memberNetwork{Network: network} }
 
 func isRefusal(response []byte) bool { return len(response) == 0 }
-
-// acceptsPieces reports whether Exchange takes wire.Request.Pieces. It is valid after the first Exchange, which has run any handshake.
-func (n *memberNetwork) acceptsPieces() bool {
-	_, isPieceNetwork := n.Network.(wire.PieceNetwork)
-	return isPieceNetwork && n.clusterID == ""
-}
 
 // Exchange may append to the messages of requests.
 func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
@@ -207,24 +192,6 @@ func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 			return nil, err
 		}
 	}
-	if err := n.helpError; err != nil {
-		n.helpError = nil
-		return nil, err
-	}
-	if n.write.End != 0 {
-		return n.exchangeForWrite(requests)
-	}
-	return n.exchangeFenced(requests)
-}
-
-func (n *memberNetwork) exchangeFenced(requests []wire.Request) ([][]byte, error) {
-	if n.fence != nil {
-		return n.fence.exchangeRequests(n.exchangeSteps, requests)
-	}
-	return n.exchangeSteps(requests)
-}
-
-func (n *memberNetwork) exchangeWithMembers(requests []wire.Request) ([][]byte, error) {
 	for index, request := range requests {
 		requests[index].Message = appendAddressee(request.Message, n.clusterID, request.Server)
 	}
@@ -232,7 +199,6 @@ func (n *memberNetwork) exchangeWithMembers(requests []wire.Request) ([][]byte, 
 	if index := slices.IndexFunc(responses, isRefusal); err == nil && index >= 0 {
 		return nil, fmt.Errorf("%s no longer belongs to the cluster %s", GetServerName(requests[index].Server), n.clusterID)
 	}
-	n.unwrapBlocked(responses)
 	return responses, err
 }
 
@@ -257,9 +223,6 @@ func (n *memberNetwork) runHandshake() error {
 		if _, err := n.requestStatuses(1, handshakeRequest{ClusterID: cluster.ClusterID, IsComplete: true}); err != nil {
 			return err
 		}
-	}
-	for server, status := range statuses {
-		n.bootVerifiers[server] = status.BootVerifier
 	}
 	n.clusterID = cluster.ClusterID
 	return nil

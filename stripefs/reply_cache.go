@@ -1,134 +1,109 @@
 package stripefs
 
 import (
-	"maps"
 	"slices"
 	"syscall"
-
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// The server's side of the protocol that locking_call.go describes.
+// The server's side of the protocol that locking_call.go describes. A request outside a locking call is an attempt with one step.
 
-const (
-	stepPrefix    = "\xfd"
-	blockedPrefix = "\xfdblocked"
-	// attemptEndedResponse answers a step of an attempt whose owner has started a later one.
-	attemptEndedResponse = "\xfdended"
-	// restartedResponse answers a step of an attempt with another boot verifier.
-	restartedResponse = "\xfdrestarted"
-)
+type cachedResponse struct {
+	_       struct{} `cbor:",toarray"`
+	Message []byte
+	Access  *chunkAccess
+	Boots   *bootVerifiers
+}
 
-// stepRequest wraps Message, which is part of the exchange with the given Index of Attempt.
-type stepRequest struct {
+// lockHolder is an attempt that holds locks on this server.
+type lockHolder struct {
+	_       struct{} `cbor:",toarray"`
 	Attempt callAttempt
-	Index   int
-	Message []byte
+	// LockedIDs has the request.ID of each lock.
+	LockedIDs []ID
+	// TrimmedSize is the file size to which a truncate trims the chunks.
+	TrimmedSize int64
 }
 
-// blockedResponse wraps Message, which has the errno EAGAIN. Holders have locks on an object of the request.
-type blockedResponse struct {
-	Message []byte
-	Holders []callAttempt
-}
-
-// replyCache executes each step of an attempt once.
-type replyCache struct {
-	handler      wire.Handler
-	host         wire.Host
-	bootVerifier string
-	// attempts holds the last attempt of each client ID, and lockHolders those of them that have lockedIDs.
-	attempts, lockHolders map[string]*cachedAttempt
-}
-
-type cachedAttempt struct {
-	callAttempt
-	// responses is keyed by stepRequest.Index. The value is nil while the step runs.
-	responses map[int][]byte
-	// lockedIDs has the request.ID of each lock that the attempt holds on this server.
-	lockedIDs []ID
-}
-
-func newReplyCache(handler wire.Handler, host wire.Host, bootVerifier string) *replyCache {
-	return &replyCache{handler, host, bootVerifier, map[string]*cachedAttempt{}, map[string]*cachedAttempt{}}
-}
-
-func (c *replyCache) handleMessage(message []byte) (reply []byte, err error) {
-	if step := decodeWithPrefix[stepRequest](stepPrefix, message); step != nil {
-		message = step.Message
-		reply, err = c.handleStep(step)
-	} else {
-		reply, err = c.handler(message)
-	}
-	if err != nil || len(c.lockHolders) == 0 {
-		return reply, err
-	}
-	in, out := decodeExchange(message, reply)
-	if out == nil || syscall.Errno(out.Errno) != syscall.EAGAIN {
-		return reply, nil
-	}
-	blocked := blockedResponse{Message: reply}
-	for _, clientID := range slices.Sorted(maps.Keys(c.lockHolders)) {
-		holder := c.lockHolders[clientID]
-		if slices.Contains(holder.lockedIDs, in.ID) || slices.Contains(holder.lockedIDs, in.NewID) {
-			blocked.Holders = append(blocked.Holders, holder.callAttempt)
+// executeOnce executes a step of an attempt, or repeats its response.
+func (s *restartableServer) executeOnce(envelope *requestEnvelope, reply *responseEnvelope) error {
+	id, in := envelope.Attempt.ID, decodeMessage[request](envelope.message)
+	if s.runningClients[id.ClientID] {
+		if err := s.host.WaitUntil(func() bool { return !s.runningClients[id.ClientID] }); err != nil {
+			return handlerError{err}
 		}
 	}
-	return encodeWithPrefix(blockedPrefix, blocked)
+	s.runningClients.addValue(id.ClientID)
+	defer delete(s.runningClients, id.ClientID)
+	cached, isCached := s.responses.groups[id.ClientID][envelope.Step]
+	switch last := s.attempts.groups[noGroup][id.ClientID]; {
+	case last > id.Sequence:
+		reply.Status = attemptEndedStatus
+	case last == id.Sequence && isCached:
+		reply.message, reply.Access, reply.Boots = cached.Message, cached.Access, cached.Boots
+	default:
+		if err := s.executeStep(envelope, in, reply); err != nil {
+			return err
+		}
+	}
+	if len(s.lockHolders.groups) > 0 && decodeMessage[response](reply.message).getError() == syscall.EAGAIN { //nolint:errorlint // It is unwrapped.
+		for _, holder := range sortValuesByKey(s.lockHolders.groups[noGroup]) {
+			if slices.Contains(holder.LockedIDs, in.ID) || slices.Contains(holder.LockedIDs, in.NewID) {
+				reply.Holders = append(reply.Holders, holder.Attempt)
+			}
+		}
+	}
+	return nil
 }
 
-func (c *replyCache) handleStep(step *stepRequest) ([]byte, error) {
-	id := step.Attempt.ID
-	attempt := c.attempts[id.ClientID]
-	switch {
-	case !slices.Contains(step.Attempt.BootVerifiers[:], c.bootVerifier):
-		return []byte(restartedResponse), nil
-	case attempt == nil || attempt.ID.Sequence < id.Sequence:
-		attempt = &cachedAttempt{callAttempt: step.Attempt, responses: map[int][]byte{}}
-		c.attempts[id.ClientID] = attempt
-	case attempt.ID.Sequence > id.Sequence:
-		return []byte(attemptEndedResponse), nil
+func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, reply *responseEnvelope) error {
+	execute, lastChange := s.executeOnStorage, s.log.last
+	if s.isMetadataServer() {
+		execute = s.executeOnMetadata
 	}
-	if _, hasStarted := attempt.responses[step.Index]; hasStarted {
-		err := c.host.WaitUntil(func() bool { return attempt.responses[step.Index] != nil })
-		return attempt.responses[step.Index], err
+	if err := execute(envelope, in, reply); reply.Status != executedStatus || err != nil {
+		return err
 	}
-	attempt.responses[step.Index] = nil
-	reply, err := c.handler(step.Message)
-	attempt.responses[step.Index] = reply
-	if in, out := decodeExchange(step.Message, reply); out != nil && out.Errno == 0 {
-		c.updateLocks(attempt, in)
+	out := decodeMessage[response](reply.message)
+	if envelope.MustComplete && isDiskError(out.getError()) {
+		return out.getError() // The client or a helper repeats the step.
 	}
-	return reply, err
+	hasChanged := s.log.last != lastChange || !s.isMetadataServer() && in.Operation != opReadChunk
+	if id := envelope.Attempt.ID; hasChanged || envelope.Attempt.Call.Kind != 0 {
+		if s.attempts.groups[noGroup][id.ClientID] != id.Sequence {
+			s.attempts.setValue(noGroup, id.ClientID, id.Sequence)
+			s.responses.deleteGroup(id.ClientID)
+		}
+		s.responses.setValue(id.ClientID, envelope.Step, cachedResponse{Message: reply.message, Access: reply.Access, Boots: reply.Boots})
+	}
+	if out.Errno == 0 {
+		s.updateLocks(envelope.Attempt, in, out)
+	}
+	return nil
+}
+
+// isDiskError is false for nil, and for the errors that follow from names and locks.
+func isDiskError(err error) bool {
+	return err != nil && !slices.Contains([]syscall.Errno{
+		syscall.EAGAIN, syscall.ESTALE, syscall.EXDEV, syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY,
+	}, getErrno(err))
 }
 
 // updateLocks follows a successful request of attempt.
-func (c *replyCache) updateLocks(attempt *cachedAttempt, in *request) {
-	switch in.Operation {
+func (s *restartableServer) updateLocks(attempt *callAttempt, in *request, out *response) {
+	holder := s.lockHolders.groups[noGroup][attempt.ID.ClientID]
+	switch in.Operation { //nolint:exhaustive // The other operations change no lock.
 	case opLockEntry, opLockMoves, opBeginTruncate:
-		attempt.lockedIDs = append(attempt.lockedIDs, in.ID)
-		c.lockHolders[attempt.ID.ClientID] = attempt
+		holder.Attempt, holder.LockedIDs, holder.TrimmedSize = *attempt, append(holder.LockedIDs, in.ID), min(in.Offset, out.Size)
 	case opUnlockEntry, opUnlockMoves, opEndTruncate:
-		if index := slices.Index(attempt.lockedIDs, in.ID); index >= 0 {
-			attempt.lockedIDs = slices.Delete(attempt.lockedIDs, index, index+1)
+		if index := slices.Index(holder.LockedIDs, in.ID); index >= 0 {
+			holder.LockedIDs = slices.Delete(holder.LockedIDs, index, index+1)
 		}
-		if len(attempt.lockedIDs) == 0 {
-			delete(c.lockHolders, attempt.ID.ClientID)
-		}
+	default:
+		return
 	}
-}
-
-// decodeExchange returns the request in message, which may be fenced, and its response. Both are nil for other messages.
-func decodeExchange(message, reply []byte) (*request, *response) {
-	if fenced := decodeWithPrefix[fencedRequest](fencePrefix, message); fenced != nil {
-		message = fenced.Message
+	if len(holder.LockedIDs) == 0 {
+		s.lockHolders.deleteValue(noGroup, attempt.ID.ClientID)
+	} else {
+		s.lockHolders.setValue(noGroup, attempt.ID.ClientID, holder)
 	}
-	if write := decodeWithPrefix[writeRequest](writePrefix, message); write != nil {
-		message = write.Message
-	}
-	in, out := decodeWithPrefix[request]("", message), decodeWithPrefix[response]("", reply)
-	if in == nil || out == nil {
-		return nil, nil
-	}
-	return in, out
 }

@@ -101,6 +101,11 @@ func runUntilKill(disks []disk.Disk, writeIndex int, function func([]disk.Disk))
 	return false
 }
 
+func hasActivatedServer(disks []disk.Disk) bool {
+	record, _ := disks[0].GetAttribute("/format", "user.boot")
+	return strings.Contains(record, `"needs_repair":true`)
+}
+
 func TestClusterStartsAfterKillDuringFirstStart(t *testing.T) {
 	useCluster := func(disks []disk.Disk) { requireNoError(t, writeFile(startMembers(t, disks))) }
 	for writeIndex, isKilled := 0, true; isKilled; writeIndex++ {
@@ -109,8 +114,10 @@ func TestClusterStartsAfterKillDuringFirstStart(t *testing.T) {
 			if isKilled = runUntilKill(disks, writeIndex, useCluster); runsRecovery {
 				requireNoError(t, stripefs.Recover(disks))
 				useCluster(disks)
-			} else {
+			} else if !hasActivatedServer(disks) {
 				requireNoError(t, stripefs.NewClient(startMembers(t, disks)).SyncAll())
+			} else {
+				requireError(t, stripefs.NewClient(startMembers(t, disks)).SyncAll(), "stripefs recover")
 			}
 		}
 	}

@@ -3,189 +3,120 @@ package stripefs
 import (
 	"syscall"
 	"time"
-
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // A writer that dies between its data and its size leaves bytes beyond the size, which the hole of a later write must
-// not show. So a client of servers from StartMember first announces each write to the file's metadata server. A write
+// not show. So a client of restartable servers first announces each write to the file's metadata server. A write
 // extends the size over another announced one only after that writer has sent a later request, which makes the two
 // concurrent, or after its lease has expired and the bytes beyond the size have been discarded. A discard is a truncate
 // to the current size, so a writer that was only slow repeats its write: the lease affects only speed.
 
-const (
-	writeLeaseDuration = 2 * time.Second
-
-	writePrefix = "\xfc"
-	// leaseHeldResponse and leaseExpiredResponse answer an opExtendSize whose hole overlaps an earlier write.
-	leaseHeldResponse, leaseExpiredResponse = "\xfcheld", "\xfcexpired"
-)
-
-// announcedWrite is a write of the bytes from Start to End. It is zero outside a write.
-type announcedWrite struct {
-	// ClientID is empty before the announcement.
-	ClientID     string
-	File         Entry
-	Start, End   int64
-	HasDiscarded bool
-}
-
-// writeRequest wraps Message, which is a request of Write to its metadata server. Without one it is the announcement.
-type writeRequest struct {
-	Write   announcedWrite
-	Message []byte
-}
-
-// beginWrite makes the client's requests part of a write, until endCall of the result.
-func (c *Client) beginWrite(file Entry, offset int64, length int) *memberNetwork {
-	network, _ := c.network.(*memberNetwork)
-	if network == nil || network.attempt.Call.Kind != 0 {
-		return nil
-	}
-	network.write = announcedWrite{File: file, Start: offset, End: offset + int64(length)}
-	return network
-}
-
-// discardBeyondSize trims the chunks of file to its size.
-func (n *memberNetwork) discardBeyondSize(file Entry) error {
-	sibling := n.newSibling()
-	sibling.attempt.KeepsSize = true
-	return (&Client{network: sibling}).Truncate(file, MaximumFileSize)
-}
+const writeLeaseDuration = 2 * time.Second
 
 // keepSizeLength as the Length of an opBeginTruncate replaces its Offset by the current size.
 const keepSizeLength = -1
 
-// setKeepSize sets keepSizeLength in message, if that is an opBeginTruncate.
-func setKeepSize(message []byte) ([]byte, error) {
-	in := decodeWithPrefix[request]("", message)
-	if in == nil || in.Operation != opBeginTruncate {
-		return message, nil
-	}
-	in.Length = keepSizeLength
-	return wire.Encode(in)
-}
-
-// exchangeForWrite sends requests of the write in progress.
-func (n *memberNetwork) exchangeForWrite(requests []wire.Request) ([][]byte, error) {
-	if n.write.ClientID == "" {
-		n.write.ClientID = n.getClientID()
-		if _, err := n.sendWriteRequest(nil); err != nil {
-			return nil, err
-		}
-	}
-	if len(requests) != 1 || requests[0].Server != n.write.File.ID.GetServer() {
-		return n.exchangeFenced(requests)
-	}
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maximumBackoff) {
-		responses, err := n.sendWriteRequest(requests[0].Message)
-		if err != nil {
-			return nil, err
-		}
-		switch string(responses[0]) {
-		case leaseHeldResponse:
-			n.Network.Sleep(backoff)
-		case leaseExpiredResponse:
-			if err := n.discardBeyondSize(n.write.File); err != nil {
-				return nil, err
-			}
-			n.write.HasDiscarded = true
-		default:
-			return responses, nil
-		}
-	}
-}
-
-func (n *memberNetwork) sendWriteRequest(message []byte) ([][]byte, error) {
-	wrapped, err := encodeWithPrefix(writePrefix, writeRequest{n.write, message})
-	if err != nil {
-		return nil, err
-	}
-	return n.exchangeFenced([]wire.Request{{Server: n.write.File.ID.GetServer(), Message: wrapped}})
-}
-
-// writeLeases holds the announced writes of a metadata server that have not set their size.
-type writeLeases struct {
-	handler wire.Handler
-	host    wire.Host
-	files   map[ID]map[writeKey]*writeLease
-	// requestCount is the logical clock of writeLease.
-	requestCount uint64
-}
-
 // writeKey has the range, so that the lease of a failed write outlives its client's next write.
 type writeKey struct {
-	clientID   string
-	start, end int64
+	_ struct{} `cbor:",toarray"`
+	// ClientID is empty before the announcement.
+	ClientID   string
+	Start, End int64
 }
 
+type announcedWrite struct {
+	_            struct{} `cbor:",toarray"`
+	Key          writeKey
+	File         Entry
+	HasDiscarded bool
+}
+
+// writeLease is an announced write that has not set its size. Its indexes are those of the changeLog.
 type writeLease struct {
-	announcementIndex, lastRequestIndex uint64
-	expiry                              time.Time
+	_                                   struct{} `cbor:",toarray"`
+	AnnouncementIndex, LastRequestIndex uint64
+	Expiry                              time.Time
 }
 
-func (l *writeLeases) handleMessage(message []byte) ([]byte, error) {
-	wrapped := decodeWithPrefix[writeRequest](writePrefix, message)
-	if wrapped == nil {
-		return l.handler(message)
+// beginWrite makes the client's requests part of a write, until endCall of the result.
+func (c *Client) beginWrite(file Entry, offset int64, length int) *clientNetwork {
+	network, _ := c.network.(*clientNetwork)
+	if network == nil || network.isPlain || network.attempt.Call.Kind != 0 {
+		return nil
 	}
-	write := &wrapped.Write
-	file, key := write.File.ID, writeKey{write.ClientID, write.Start, write.End}
-	if lease := l.renewLease(file, key); len(wrapped.Message) == 0 {
-		lease.announcementIndex = l.requestCount
-		return []byte(writePrefix), nil
+	network.write = &announcedWrite{Key: writeKey{Start: offset, End: offset + int64(length)}, File: file}
+	return network
+}
+
+// announceWrite precedes the first request of the write in progress.
+func (n *clientNetwork) announceWrite() error {
+	if n.write == nil || n.write.Key.ClientID != "" {
+		return nil
 	}
-	if !write.HasDiscarded && len(l.files[file]) > 1 {
-		if refusal, err := l.checkHole(file, key); refusal != nil || err != nil {
-			return refusal, err
+	n.write.Key.ClientID, n.accesses = n.getClientID(), nil
+	_, err := n.callServers([]requestEnvelope{{server: n.write.File.ID.GetServer(), Command: announceWriteCommand, Write: n.write}})
+	return err
+}
+
+// sendUnderLease is sendStep, and waits for the writes that overlap the hole of the one in progress.
+func (n *clientNetwork) sendUnderLease(envelopes []requestEnvelope) ([]responseEnvelope, error) {
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maximumBackoff) {
+		switch replies, err := n.sendStep(envelopes); {
+		case err != nil:
+			return nil, err
+		case replies[0].Status == leaseHeldStatus:
+			n.Network.Sleep(backoff)
+		case replies[0].Status == leaseExpiredStatus:
+			sibling := &clientNetwork{connection: n.connection}
+			sibling.attempt.KeepsSize, n.write.HasDiscarded = true, true
+			if err := (&Client{network: sibling}).Truncate(n.write.File, MaximumFileSize); err != nil {
+				return nil, err
+			}
+		default:
+			return replies, nil
 		}
 	}
-	reply, err := l.handler(wrapped.Message)
-	if in, out := decodeExchange(wrapped.Message, reply); out != nil && endsWrite(in, out) {
-		if delete(l.files[file], key); len(l.files[file]) == 0 {
-			delete(l.files, file)
-		}
-	}
-	return reply, err
 }
 
-func endsWrite(in *request, out *response) bool {
-	hasSetSize := in.Operation == opExtendSize && out.Errno == 0 && out.Generation <= in.Generation
-	return hasSetSize || syscall.Errno(out.Errno) == syscall.ESTALE
-}
-
-func (l *writeLeases) renewLease(file ID, key writeKey) *writeLease {
-	if l.files[file] == nil {
-		l.files[file] = map[writeKey]*writeLease{}
+func (s *restartableServer) renewLease(write *announcedWrite, isAnnouncement bool) writeLease {
+	lease := s.leases.groups[write.File.ID][write.Key]
+	if lease.LastRequestIndex, lease.Expiry = s.log.last.Index+1, s.host.Now().Add(writeLeaseDuration); isAnnouncement {
+		lease.AnnouncementIndex = lease.LastRequestIndex
 	}
-	if l.files[file][key] == nil {
-		l.files[file][key] = new(writeLease)
-	}
-	l.requestCount++
-	lease := l.files[file][key]
-	lease.lastRequestIndex, lease.expiry = l.requestCount, l.host.Now().Add(writeLeaseDuration)
+	s.leases.setValue(write.File.ID, write.Key, lease)
 	return lease
 }
 
-// checkHole returns nil if the write with the given key may extend the size.
-func (l *writeLeases) checkHole(file ID, key writeKey) (refusal []byte, err error) {
-	message, err := wire.Encode(&request{Operation: opGetSize, ID: file})
-	if err == nil {
-		message, err = l.handler(message)
+// checkLeases returns executedStatus if write is nil, or may extend the size.
+func (s *restartableServer) checkLeases(write *announcedWrite) (status replyStatus, err error) {
+	if write == nil {
+		return executedStatus, nil
 	}
-	out := decodeWithPrefix[response]("", message)
-	if err != nil || out == nil || out.Errno != 0 {
-		return nil, err
+	own := s.renewLease(write, false)
+	if write.HasDiscarded || len(s.leases.groups[write.File.ID]) == 1 {
+		return executedStatus, nil
 	}
-	for otherKey, other := range l.files[file] {
-		overlapsHole := max(otherKey.start, out.Size) < min(otherKey.end, key.start)
-		if !overlapsHole || other.lastRequestIndex > l.files[file][key].announcementIndex {
+	out, err := s.callHandler(request{Operation: opGetSize, ID: write.File.ID})
+	if getErrno(err) == syscall.ESTALE {
+		return executedStatus, nil
+	}
+	for key, other := range s.leases.groups[write.File.ID] {
+		overlapsHole := err == nil && max(key.Start, out.Size) < min(key.End, write.Key.Start)
+		if !overlapsHole || other.LastRequestIndex > own.AnnouncementIndex {
 			continue
 		}
-		if l.host.Now().Before(other.expiry) {
-			return []byte(leaseHeldResponse), nil
+		if s.host.Now().Before(other.Expiry) {
+			return leaseHeldStatus, nil
 		}
-		refusal = []byte(leaseExpiredResponse)
+		status = leaseExpiredStatus
 	}
-	return refusal, nil
+	return status, err
+}
+
+// releaseLease follows the request in of write, which may be nil.
+func (s *restartableServer) releaseLease(write *announcedWrite, in *request, out *response) {
+	hasSetSize := in.Operation == opExtendSize && out.Errno == 0 && out.Generation <= in.Generation
+	if write != nil && (hasSetSize || syscall.Errno(out.Errno) == syscall.ESTALE) {
+		s.leases.deleteValue(write.File.ID, write.Key)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/wire"
-	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -18,8 +17,8 @@ func TestServerRejectsClientWithoutCredential(t *testing.T) {
 	cluster := startCluster(t, t.TempDir())
 	network := testutil.RequireValue(wire.Dial(t.Context(), cluster.addresses[:]))(t)
 	defer network.Close()
-	if _, err := stripefs.NewClient(network).ListPath("/"); err == nil {
-		t.Error("a client without TLS lists the root directory")
+	if _, err := network.Exchange([]wire.Request{{Message: []byte("request")}}); err == nil {
+		t.Error("a client without TLS gets a response")
 	}
 	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}
 	connection := wire.NewConnection(testutil.RequireValue(dialer.DialContext(t.Context(), "tcp", cluster.addresses[0]))(t))

@@ -132,19 +132,31 @@ func TestWriterWhoseLeaseHasExpiredRepeatsItsWrite(t *testing.T) {
 	requireNoError(t, compareContent(t, other, file, slices.Concat([]byte("head"), oldData, trailer)))
 }
 
-func TestKilledServerStartsOnlyAfterRecovery(t *testing.T) {
+// requireRefusal starts the servers on directory, requires that they refuse a client, and stops them.
+func requireRefusal(t *testing.T, directory string) {
+	t.Helper()
+	cluster := startCluster(t, directory)
+	network := testutil.RequireValue(clusterKey.Dial(t.Context(), cluster.addresses[:]))(t)
+	defer network.Close()
+	if _, err := stripefs.NewClient(network).ListPath("/"); err == nil || !strings.Contains(err.Error(), "stripefs recover") {
+		t.Fatalf("the first call returned %v, expected a refusal with the remedy", err)
+	}
+	cluster.stopServers()
+}
+
+func TestKilledClusterServesOnlyAfterRecovery(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, t.TempDir())
 	client, _ := cluster.connectClient()
 	file := createFile(t, client, "/file", oldData)
+	cluster.stopServers()
 	for server := range stripefs.ServerCount {
-		requireNoError(t, errors.Join(cluster.stopServer(server), cluster.startServer(server)))
-		cluster.killServer(server)
-		for range 2 {
-			if err := cluster.startServer(server); err == nil || !strings.Contains(err.Error(), "stripefs recover") {
-				t.Fatalf("the start of server %d returned %v, expected a refusal with the remedy", server, err)
-			}
-		}
+		requireNoError(t, cluster.startServer(server))
+	}
+	requireNoError(t, errors.Join(compareContent(t, client, file, oldData), client.Sync(file)))
+	cluster.killServers()
+	for range 2 {
+		requireRefusal(t, cluster.directory)
 	}
 	runStripefs(t, "recover", cluster.directory)
 	client, _ = startCluster(t, cluster.directory).connectClient()
@@ -161,8 +173,10 @@ func TestStopDuringUnfinishedCallIsNotClean(t *testing.T) {
 		client, network := cluster.connectClient()
 		file := createFile(t, client, "/file", []byte("old"))
 		network.interceptExchange(2, func() error { return errClientKilled })
-		if call(client, file) == nil || cluster.stopServer(0) == nil || cluster.startServer(0) == nil {
-			t.Error("the call, the stop or the next start succeeded, expected three errors")
+		if call(client, file) == nil {
+			t.Fatal("the call succeeded, expected an error")
 		}
+		cluster.stopServers()
+		requireRefusal(t, cluster.directory)
 	}
 }

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -16,14 +19,16 @@ import (
 
 // processCluster is a cluster of `stripefs serve` processes.
 type processCluster struct {
-	t         *testing.T
-	directory string
-	commands  [stripefs.ServerCount]*exec.Cmd
-	addresses [stripefs.ServerCount]string
+	t               *testing.T
+	directory, host string
+	commands        [stripefs.ServerCount]*exec.Cmd
+	addresses       [stripefs.ServerCount]string
 }
 
+var clusterCount atomic.Int32
+
 func startCluster(t *testing.T, directory string) *processCluster {
-	c := &processCluster{t: t, directory: directory}
+	c := &processCluster{t: t, directory: directory, host: fmt.Sprint("127.0.1.", 1+clusterCount.Add(1)%250)}
 	for server := range stripefs.ServerCount {
 		requireNoError(t, c.startServer(server))
 	}
@@ -34,7 +39,9 @@ func startCluster(t *testing.T, directory string) *processCluster {
 // startServer returns the server's standard error if it refuses to start.
 func (c *processCluster) startServer(server int) error {
 	name := stripefs.GetServerName(server)
-	command := exec.CommandContext(c.t.Context(), stripefsPath, "serve", name, filepath.Join(c.directory, name))
+	// Outgoing connections use ports of 127.0.0.1, so none of them takes the port of a stopped server.
+	listenFlag := "--listen=" + cmp.Or(c.addresses[server], c.host+":0")
+	command := exec.CommandContext(c.t.Context(), stripefsPath, "serve", listenFlag, name, filepath.Join(c.directory, name))
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	stdout, err := command.StdoutPipe()
@@ -56,6 +63,19 @@ func (c *processCluster) killServer(server int) {
 // stopServer returns an error unless SIGTERM stops the server cleanly.
 func (c *processCluster) stopServer(server int) error {
 	return errors.Join(c.commands[server].Process.Signal(syscall.SIGTERM), c.commands[server].Wait())
+}
+
+func (c *processCluster) stopServers() {
+	for server := range stripefs.ServerCount {
+		requireNoError(c.t, c.stopServer(server))
+	}
+}
+
+// restartServer kills a server, and starts it after dropChanges has applied the effect of a power loss.
+func (c *processCluster) restartServer(server int, dropChanges func()) {
+	c.killServer(server)
+	dropChanges()
+	requireNoError(c.t, c.startServer(server))
 }
 
 func (c *processCluster) killServers() {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -21,8 +20,9 @@ import (
 const (
 	rowSize        = 10 * 64 << 10
 	largeWriteSize = 65 << 20
-	// sizeExchangeIndex is that of the exchange in which a write sets the size, after its announcement and its data.
-	sizeExchangeIndex = 2
+	// sizeExchangeIndex is that of the exchange in which a write sets the size, after its announcement, the backup
+	// of that and its data.
+	sizeExchangeIndex = 3
 )
 
 var (
@@ -107,15 +107,15 @@ func TestResponsesMatchRequestsAfterServerKill(t *testing.T) {
 	client, network := cluster.connectClient()
 	striped := createFile(t, client, "/striped", oldData)
 	small := createFile(t, client, "/small", []byte("small"))
+	requireNoError(t, client.SyncAll())
 	network.intercept = func(requests []wire.Request) error {
 		if len(requests) > 1 {
-			cluster.killServer(requests[0].Server)
+			network.intercept = nil
+			cluster.restartServer(requests[0].Server, func() {})
 		}
 		return nil
 	}
-	if _, err := client.ReadAll(striped, 0, -1); err == nil {
-		t.Fatal("the read from a killed server succeeded")
-	}
+	requireNoError(t, compareContent(t, client, striped, oldData))
 	requireNoError(t, compareContent(t, client, small, []byte("small")))
 }
 
@@ -186,9 +186,7 @@ func TestInterruptedMoveNeverShowsTwoNames(t *testing.T) {
 		t.Errorf("opening the old name returned %v, expected it to wait", err)
 	}
 	cluster.killServers()
-	if err := cluster.startServer(0); err == nil || !strings.Contains(err.Error(), "stripefs recover") {
-		t.Fatalf("the start returned %v, expected a refusal with the remedy", err)
-	}
+	requireRefusal(t, cluster.directory)
 	runStripefs(t, "recover", cluster.directory)
 	client, _ = startCluster(t, cluster.directory).connectClient()
 	testutil.RequireValue(client.Open("/archive/new"))(t)
@@ -289,7 +287,7 @@ func TestClientThatStopsInsideRmdirBlocksNoOther(t *testing.T) {
 	testutil.RequireValue(stopped.Mkdir("/step"))(t)
 	var violation error
 	stoppedNetwork.interceptExchange(1, func() error {
-		otherNetwork.interceptExchange(10, func() error { return errors.New("the listing waits for the lock") })
+		otherNetwork.interceptExchange(20, func() error { return errors.New("the listing waits for the lock") })
 		_, violation = other.ListPath("/")
 		return nil
 	})

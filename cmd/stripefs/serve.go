@@ -24,8 +24,8 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve NAME DIRECTORY",
 		Short: "Run one server, untraced, and print its address",
 		Long: `Run the server NAME (metadata0, metadata1, storage0 ... storage9) on DIRECTORY, which is formatted
-if it is empty or missing. A server that SIGINT or SIGTERM has not stopped starts again only after
-"stripefs recover". It accepts only clients with its key file, which it creates if that is missing.`,
+if it is empty or missing. After a kill or a power loss, start it again at the same address, and running
+jobs continue. It accepts only clients with its key file, which it creates if that is missing.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			server, err := stripefs.FindServer(arguments[0])

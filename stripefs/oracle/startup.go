@@ -47,7 +47,7 @@ func (r serialRank) Exchange(requests []wire.Request) ([][]byte, error) {
 
 // recordFirstStart formats the disks and runs the first handshake.
 func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
-	return (&restartedCluster{history: h, Restart: empty}).recordMembers(nil, func(rank record.Rank) error {
+	return (&restartedCluster{history: h, Restart: empty}).recordMembers(h.startMember, nil, func(rank record.Rank) error {
 		rank = serialRank{rank, rand.New(rand.NewPCG(h.trace.Workload.Seed, 0))}
 		if err := restartServers(rank, getNoCallLimit); err != nil {
 			return err

@@ -28,7 +28,7 @@ func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.S
 			}
 			return c.readNames()
 		}
-		t, err := c.recordMembers(setup, func(rank record.Rank) error {
+		t, err := c.recordMembers(h.startHandler, setup, func(rank record.Rank) error {
 			first, second := c.getFreeName(probeDirectories[0]), c.getFreeName(probeDirectories[1])
 			c.session = stripefs.NewSession(rank)
 			c.changeFilesBeforeKill(first, second)

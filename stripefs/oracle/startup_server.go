@@ -31,6 +31,14 @@ func (h *history) startMember(server int, local disk.Disk, process *serverProces
 	return handler, attributeError(wrapError(err, damageStartFailed, stripefs.GetServerName(server)), stripefs.StartMember)
 }
 
+type startFunction = func(server int, local disk.Disk, process *serverProcess, newClusterID string) (wire.Handler, error)
+
+// startHandler starts a server without the backup and the boot verifier, which would refuse a kill of all servers at once.
+func (h *history) startHandler(server int, local disk.Disk, process *serverProcess, _ string) (wire.Handler, error) {
+	process.peers = peerNetwork{process.Host}
+	return h.startServer(server, local, process)
+}
+
 // serverProcess is the wire.Host of a server from one start to the next kill.
 type serverProcess struct {
 	wire.Host
@@ -62,7 +70,7 @@ func (peerNetwork) Sleep(time.Duration) {}
 
 // restartableServer is a recorded server that starts on request.
 type restartableServer struct {
-	*history
+	start   startFunction
 	index   int
 	disk    disk.Disk
 	host    wire.Host
@@ -102,14 +110,14 @@ func (s *restartableServer) replaceProcess(callLimit int) (err error) {
 			panic(errKilled)
 		}
 	}}
-	process.handler, err = s.startMember(s.index, observed, process, clusterID)
+	process.handler, err = s.start(s.index, observed, process, clusterID)
 	return err
 }
 
 // recordMembers records one rank on servers that do not run until it calls restartServers.
-func (c *restartedCluster) recordMembers(setup, run func(record.Rank) error) (*trace.Trace, error) {
+func (c *restartedCluster) recordMembers(start startFunction, setup, run func(record.Rank) error) (*trace.Trace, error) {
 	newServer := func(server int, local disk.Disk, host wire.Host) (wire.Handler, error) {
-		return (&restartableServer{c.history, server, local, host, new(serverProcess)}).handleMessage, nil
+		return (&restartableServer{start, server, local, host, new(serverProcess)}).handleMessage, nil
 	}
 	job := record.Job{RankCount: 1, Setup: setup, Run: run}
 	return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), newServer, job)

@@ -90,7 +90,7 @@ var metadataMutants = []Mutant{
 		Name:        "intent-retired-before-source",
 		Description: "the intent is removed before the old name",
 		Edits: []overlay.Edit{
-			{File: renameFile, Function: "retireIntent", Old: `if err := s.disk.Unlink(getIntentPath(entry.ID)); err != nil { return err }`},
+			{File: renameFile, Function: "retireIntent", Old: `if err := s.disk.Unlink(getIntentPath(entry.ID)); ignoreNotFound(err) != nil { return err }`},
 			{File: renameFile, Function: "retireIntent", Old: `s.getDirectory(in.ID).noteChange(in.Name)`,
 				New: `if err := s.disk.Unlink(getIntentPath(entry.ID)); err != nil { return err }; s.getDirectory(in.ID).noteChange(in.Name)`},
 		},

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"lakemoor.example/crashcut/checkpoint"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+const storage3 = stripefs.MetadataServerCount + 3
+
+func (c *processCluster) findLocalPath(pattern string) string {
+	paths := testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, pattern)))(c.t)
+	if len(paths) != 1 {
+		c.t.Fatalf("%s matches %q, expected one path", pattern, paths)
+	}
+	return paths[0]
+}
+
+// saveSteps runs a job of two ranks. Rank 0 calls beforeStep.
+func (c *processCluster) saveSteps(first, last int64, beforeStep func(step int64)) {
+	requireNoError(c.t, record.RunUntraced(c.t.Context(), clusterKey, c.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) (err error) {
+		session := stripefs.NewSession(rank)
+		options := checkpoint.Options{Directory: "/checkpoints", Layout: checkpoint.FilePerRank, Keep: 3}
+		for options.Step = first; options.Step <= last && err == nil; options.Step++ {
+			if rank.GetIndex() == 0 && beforeStep != nil {
+				beforeStep(options.Step)
+			}
+			err = checkpoint.Save(session, fmt.Append(bytes.Clone(oldData), options.Step), options)
+		}
+		return err
+	}}))
+	client, _ := c.connectClient()
+	if step, data, err := checkpoint.Restore(client, "/checkpoints", 1); err != nil || string(data) != fmt.Sprint(string(oldData), last) {
+		c.t.Errorf("Restore returned %+v, %d bytes and %v, expected the data of step %d", step, len(data), err, last)
+	}
+}
+
+func TestRunningJobSavesAfterRestartOfEachServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	cluster.saveSteps(0, stripefs.ServerCount, func(step int64) { cluster.restartServer(int(step%stripefs.ServerCount), func() {}) })
+}
+
+func TestSaveSucceedsAfterMetadataServerLosesUnlink(t *testing.T) {
+	t.Parallel()
+	cluster, savedPath := startCluster(t, t.TempDir()), filepath.Join(t.TempDir(), "entry")
+	cluster.saveSteps(1, 3, nil)
+	entryPath := cluster.findLocalPath("metadata1/directories/*/step-1.checkpoint")
+	requireNoError(t, os.Link(entryPath, savedPath))
+	cluster.saveSteps(4, 4, nil)
+	cluster.restartServer(1, func() { requireNoError(t, os.Link(savedPath, entryPath)) })
+	cluster.saveSteps(5, 6, nil)
+}
+
+func TestNameIsUsableAfterMetadataServerLosesAttribute(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	client, _ := cluster.connectClient()
+	createFile(t, client, "/field", oldData)
+	entryPath := cluster.findLocalPath("metadata0/directories/*/field")
+	cluster.restartServer(0, func() { requireNoError(t, errors.Join(os.Remove(entryPath), os.WriteFile(entryPath, nil, 0o600))) })
+	requireNoError(t, compareContent(t, client, testutil.RequireValue(client.Open("/field"))(t).Entry, oldData))
+	testutil.RequireValue(client.Unlink("/field"))(t)
+}
+
+func TestSyncOfNextJobFailsAfterStorageServerLosesChunk(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	writer, _ := cluster.connectClient()
+	file := createFile(t, writer, "/field", oldData)
+	cluster.restartServer(storage3, func() { requireNoError(t, os.Remove(cluster.findLocalPath("storage3/chunks/*"))) })
+	publisher, _ := cluster.connectClient()
+	for range 2 {
+		if err := publisher.Sync(file); !errors.Is(err, syscall.EIO) {
+			t.Errorf("the sync returned %v, expected EIO", err)
+		}
+	}
+	requireNoError(t, errors.Join(writer.Write(file, oldData, 0), publisher.Sync(file), compareContent(t, publisher, file, oldData)))
+}
+
+func TestHoleHasZerosAfterStorageServerLosesTruncate(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	client, _ := cluster.connectClient()
+	file := createFile(t, client, "/field", oldData)
+	chunkPath := cluster.findLocalPath("storage3/chunks/*")
+	content := testutil.RequireValue(os.ReadFile(chunkPath))(t)
+	requireNoError(t, errors.Join(client.SyncAll(), client.Truncate(file, 0)))
+	cluster.restartServer(storage3, func() { requireNoError(t, os.WriteFile(chunkPath, content, 0o600)) })
+	requireNoError(t, errors.Join(client.Write(file, []byte{0}, rowSize), client.Sync(file)))
+	requireNoError(t, compareContent(t, client, file, make([]byte, rowSize+1)))
+}

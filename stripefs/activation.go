@@ -1,0 +1,164 @@
+package stripefs
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+)
+
+// A server that has started is inactive. The first client that meets one repairs it, while the others keep serving:
+//
+//  1. It asks all servers for their boot verifiers.
+//  2. It copies the backup of an inactive metadata server to that server, and the other server's rows as their new backup.
+//  3. It announces the storage servers' verifiers to both metadata servers. They mark the unsynced writes under earlier
+//     ones as lost, and return the unsynced trims.
+//  4. It activates the servers. A storage server first repeats its trims.
+//
+// Each step is idempotent and names the verifier that it is for, so any number of clients can run them, or die.
+
+type bootStatus struct {
+	Record               bootRecord
+	IsRestored, IsActive bool
+}
+
+func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, reply *responseEnvelope) error {
+	switch isCurrent := s.hasBoot && envelope.Boot == s.record.Boot; {
+	case envelope.Command == getStatusCommand:
+		err := s.reserveBoot()
+		reply.BootStatus = &bootStatus{s.record, s.backup != nil, s.isActive}
+		return err
+	case envelope.Command == flushCommand && isCurrent:
+		return s.flushChunks()
+	case envelope.Command == flushCommand:
+		return newRecoveryError(s.index)
+	case envelope.Command == activateCommand && isCurrent:
+		return s.activateServer(envelope.Accesses)
+	case envelope.Command == restoreBackupCommand && isCurrent && s.backup == nil && len(envelope.Changes) == 2:
+		return s.restoreBackup(envelope.Changes[0], envelope.Changes[1])
+	case envelope.Command == activateCommand, envelope.Command == restoreBackupCommand:
+	case s.backup == nil:
+		reply.Status = inactiveStatus
+	case envelope.Command == exportBackupCommand:
+		// The backup takes no more changes from before that boot.
+		s.backup.last.Boot = max(s.backup.last.Boot, envelope.Boot)
+		reply.Changes = []changeBatch{s.backup.takeSnapshot(), s.log.takeSnapshot()}
+	case envelope.Command == updateBackupCommand && len(envelope.Changes) == 1:
+		if !s.backup.applyBatch(envelope.Changes[0]) {
+			reply.Status = supersededStatus
+		}
+	case envelope.Command == announceBootsCommand && len(envelope.Statuses) == ServerCount:
+		reply.Trims = s.announceBoots(envelope.Statuses)
+	default:
+		return syscall.EPROTO
+	}
+	return nil
+}
+
+func (s *restartableServer) restoreBackup(own, other changeBatch) error {
+	err := runSteps(
+		func() error { return replayRedoLog(s.disk) }, // A disk error may have ended an earlier attempt.
+		func() error { return s.log.loadSnapshot(own) },
+		s.restoreImages,
+		s.restoreObjects,
+	)
+	if err == nil {
+		s.backup = newRowStore(other)
+	}
+	return err
+}
+
+func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
+	if err := s.host.WaitUntil(func() bool { return !s.isActivating }); s.isActive || err != nil {
+		return err
+	}
+	s.isActivating = true
+	if !s.record.NeedsRepair {
+		err = s.setNeedsRepair(true)
+	}
+	for _, trim := range trims {
+		if trim.Server == s.index && err == nil {
+			_, err = s.callHandler(request{Operation: opTrimChunk, ID: trim.Chunk, Offset: trim.Start})
+			s.countChange()
+		}
+	}
+	s.isActivating, s.isActive = false, err == nil
+	return err
+}
+
+// activateServers is the client's side of the protocol.
+func (c *connection) activateServers() error {
+	replies, err := c.sendEnvelopes(addressEnvelopes(ServerCount, requestEnvelope{Command: getStatusCommand}))
+	if err != nil {
+		return err
+	}
+	statuses := make([]bootStatus, ServerCount)
+	var activations []requestEnvelope
+	for server, reply := range replies {
+		if statuses[server] = *reply.BootStatus; !statuses[server].IsActive {
+			activations = append(activations, requestEnvelope{server: server, Command: activateCommand, Boot: statuses[server].Record.Boot})
+		}
+	}
+	for server := 0; server < MetadataServerCount && err == nil; server++ {
+		err = c.restoreMetadataServer(server, statuses)
+	}
+	if len(activations) == 0 || err != nil {
+		return err
+	}
+	announcement := requestEnvelope{Command: announceBootsCommand, Statuses: statuses}
+	if replies, err = c.callServers(addressEnvelopes(MetadataServerCount, announcement)); err != nil {
+		return err
+	}
+	for index := range activations {
+		activations[index].Accesses = slices.Concat(replies[0].Trims, replies[1].Trims)
+	}
+	_, err = c.sendEnvelopes(activations)
+	return err
+}
+
+// addressEnvelopes returns a copy of envelope for each of the first serverCount servers.
+func addressEnvelopes(serverCount int, envelope requestEnvelope) []requestEnvelope {
+	envelopes := slices.Repeat([]requestEnvelope{envelope}, serverCount)
+	for server := range envelopes {
+		envelopes[server].server = server
+	}
+	return envelopes
+}
+
+func (c *connection) restoreMetadataServer(server int, statuses []bootStatus) error {
+	if statuses[server].IsRestored {
+		return nil
+	}
+	other, boot := getBackupServer(server), statuses[server].Record.Boot
+	replies, err := c.sendEnvelopes([]requestEnvelope{{server: other, Command: exportBackupCommand, Boot: boot}})
+	if err != nil {
+		return err
+	}
+	snapshots := replies[0].Changes
+	if replies[0].Status == inactiveStatus {
+		if err := c.prepareStartWithoutBackup(statuses); err != nil {
+			return err
+		}
+		snapshots = []changeBatch{{Last: stamp{Boot: boot}}, {}}
+	}
+	_, err = c.sendEnvelopes([]requestEnvelope{{server: server, Command: restoreBackupCommand, Boot: boot, Changes: snapshots}})
+	return err
+}
+
+// prepareStartWithoutBackup returns an error if a server may have lost changes, because no server knows which.
+func (c *connection) prepareStartWithoutBackup(statuses []bootStatus) error {
+	var flushes []requestEnvelope
+	for server, status := range statuses {
+		if status.IsActive && server >= MetadataServerCount {
+			flushes = append(flushes, requestEnvelope{server: server, Command: flushCommand, Boot: status.Record.Boot})
+		} else if status.Record.NeedsRepair {
+			return newRecoveryError(server)
+		}
+	}
+	_, err := c.sendEnvelopes(flushes)
+	return err
+}
+
+func newRecoveryError(server int) error {
+	const format = `%s did not stop cleanly, and both metadata servers have restarted; stop all servers and run "stripefs recover"`
+	return &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
+}

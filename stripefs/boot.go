@@ -1,0 +1,139 @@
+package stripefs
+
+import (
+	"encoding/json"
+	"fmt"
+	"syscall"
+	"time"
+
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// bootAttribute of formatPath holds a bootRecord in JSON.
+const bootAttribute = "user.boot"
+
+// flushDelay bounds the age of the writes that the restart of a storage server's process counts as lost.
+const flushDelay = 30 * time.Second
+
+// bootRecord is what a server durably knows of its own starts.
+type bootRecord struct {
+	Boot uint64 `json:"boot"`
+	// Durable is a change of a storage server that has been synced, with all earlier ones.
+	Durable stamp `json:"durable"`
+	// NeedsRepair is set from the activation to a clean stop or Recover.
+	NeedsRepair bool `json:"needs_repair"`
+}
+
+type bootState struct {
+	record bootRecord
+	// hasBoot is whether record.Boot is that of the current start. isActive is whether the server executes requests.
+	hasBoot, isActivating, isActive bool
+	// changeCount is the stamp.Index of a storage server's last write or trim.
+	changeCount uint64
+	// flushesPeriodically is set outside recordings, where hasFlushTimer is whether a flush is due.
+	flushesPeriodically, hasFlushTimer bool
+}
+
+// readJSONAttribute reports whether formatPath has the attribute name, and decodes it into value.
+func readJSONAttribute(local disk.Disk, name string, value any) (bool, error) {
+	text, err := readAttribute(local, formatPath, name)
+	if text != "" && json.Unmarshal([]byte(text), value) != nil {
+		err = fmt.Errorf("%s: invalid attribute %s=%q: %w", formatPath, name, text, syscall.EUCLEAN)
+	}
+	return text != "", err
+}
+
+// prepareDisk reads the boot record, and makes the repairs that need no other server.
+func (s *restartableServer) prepareDisk() error {
+	exists, err := readJSONAttribute(s.disk, bootAttribute, &s.record)
+	if !exists && err == nil {
+		var isUnused bool
+		isUnused, err = holdsNoObject(s.disk)
+		s.record.NeedsRepair = !isUnused
+	}
+	if !s.record.NeedsRepair || err != nil {
+		return err
+	}
+	switch mark, err := readNumber(s.disk, formatPath, recoveredAttribute); {
+	case err != nil:
+		return err
+	case mark != 0: // StartServer clears the mark.
+		return s.setNeedsRepair(false)
+	case s.isMetadataServer():
+		return replayRedoLog(s.disk)
+	default:
+		return trimStaleChunks(s.disk)
+	}
+}
+
+func (s *restartableServer) storeRecord(record bootRecord) error {
+	text, _ := json.Marshal(record) //nolint:errchkjson // It has only numbers and booleans.
+	if err := s.disk.SetAttribute(formatPath, bootAttribute, string(text)); err != nil {
+		return err
+	}
+	if err := s.disk.Fsync(formatPath); err != nil {
+		return err
+	}
+	s.record = record
+	return nil
+}
+
+func (s *restartableServer) setNeedsRepair(needsRepair bool) error {
+	return s.storeRecord(bootRecord{s.record.Boot, s.record.Durable, needsRepair})
+}
+
+// reserveBoot durably advances the boot verifier, once per start.
+func (s *restartableServer) reserveBoot() (err error) {
+	if !s.hasBoot {
+		err = s.storeRecord(bootRecord{s.record.Boot + 1, s.record.Durable, s.record.NeedsRepair})
+		s.hasBoot = err == nil
+	}
+	return err
+}
+
+// discardBoot follows a failed sync of a storage server. The kernel has then dropped the dirty pages, as in a power
+// loss, and the next sync would succeed without them.
+func (s *bootState) discardBoot() { s.hasBoot, s.isActive = false, false }
+
+func (s *bootState) getStamp() stamp { return stamp{Boot: s.record.Boot, Index: s.changeCount} }
+
+// countChange returns the stamp.Index of a write or trim that has just ended.
+func (s *restartableServer) countChange() uint64 {
+	if s.flushesPeriodically && !s.hasFlushTimer {
+		s.hasFlushTimer = true
+		s.host.StartTimer(flushDelay, func() error {
+			s.hasFlushTimer = false
+			_ = s.flushChunks() // The next sync of each affected file fails.
+			return nil
+		})
+	}
+	s.changeCount++
+	return s.changeCount
+}
+
+// flushChunks syncs all changes of a storage server, and records that no restart can lose them.
+func (s *restartableServer) flushChunks() error {
+	durable := s.getStamp()
+	if !s.isActive || s.isMetadataServer() {
+		return nil
+	}
+	if _, err := s.callHandler(request{Operation: opSyncServer}); err != nil {
+		s.discardBoot()
+		return err
+	}
+	return s.storeRecord(bootRecord{s.record.Boot, durable, true})
+}
+
+// stopCleanly lets the whole cluster start again without Recover, unless only memory records an unfinished call or a loss.
+func (s *restartableServer) stopCleanly() error {
+	if !s.isActive {
+		return nil
+	}
+	if err := s.flushChunks(); err != nil {
+		return err
+	}
+	if err := s.disk.Syncfs(); err != nil {
+		return err
+	}
+	return s.setNeedsRepair(len(s.lockHolders.groups)+len(s.leases.groups)+len(s.lostWrites.groups) > 0)
+}

@@ -1,0 +1,105 @@
+package stripefs
+
+import (
+	"slices"
+	"syscall"
+
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// clientNetwork puts the requests of one Client into envelopes. With servers from StartServer it only forwards them.
+type clientNetwork struct {
+	*connection
+	isPieceNetwork bool
+	// isPeer is whether the client is a server, whose chunk accesses belong to no file.
+	isPeer bool
+	// fence is zero unless the client holds one.
+	fence fence
+	attemptState
+	write *announcedWrite
+	// file and accesses become those of the next requestEnvelope to a metadata server.
+	file     ID
+	accesses []chunkAccess
+}
+
+func newClientNetwork(network wire.Network) *clientNetwork {
+	_, isPieceNetwork := network.(wire.PieceNetwork)
+	return &clientNetwork{connection: &connection{Network: NewMemberNetwork(network)}, isPieceNetwork: isPieceNetwork}
+}
+
+// acceptsPieces reports whether Exchange takes wire.Request.Pieces.
+func (n *clientNetwork) acceptsPieces() bool { return n.isPieceNetwork && n.isPlain }
+
+func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
+	if n.isPlain || len(requests) == 0 {
+		return n.Network.Exchange(requests)
+	}
+	if n.greeting.ClientID == "" {
+		if responses, err := n.greetServers(requests); n.isPlain || err != nil {
+			return responses, err
+		}
+	}
+	if err := runSteps(n.takeHelpError, n.acquireFence, n.announceWrite); err != nil {
+		return nil, err
+	}
+	envelopes := make([]requestEnvelope, len(requests))
+	for index, current := range requests {
+		envelopes[index] = n.newEnvelope(current)
+	}
+	replies, err := n.sendUnderLease(envelopes)
+	if err != nil {
+		return nil, err
+	}
+	responses := make([][]byte, len(replies))
+	for index, reply := range replies {
+		if reply.Status == supersededStatus {
+			return nil, &describedErrno{"another job has taken over " + n.fence.Name, syscall.ECANCELED}
+		}
+		n.noteReply(decodeMessage[request](requests[index].Message), &reply)
+		responses[index] = reply.message
+	}
+	return responses, n.confirmSyncs()
+}
+
+func (n *clientNetwork) newEnvelope(current wire.Request) requestEnvelope {
+	in := decodeMessage[request](current.Message)
+	envelope := requestEnvelope{server: current.Server, message: current.Message}
+	if in.Operation == opBeginTruncate && n.attempt.KeepsSize {
+		in.Length = keepSizeLength
+		envelope.message = encodeValue(in)
+	}
+	if in.Operation == opTrimChunk && n.trimBoots != nil {
+		envelope.Boot = n.trimBoots[current.Server]
+	}
+	if current.Server < MetadataServerCount {
+		envelope.Write, envelope.Accesses = n.write, n.accesses
+		n.file, n.accesses = in.ID, nil
+	}
+	return envelope
+}
+
+func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
+	if in.Operation == opWriteIntent || in.Operation == opRemoveDirectory || in.Operation == opBeginTruncate {
+		n.mustComplete, n.trimBoots = n.mustComplete || decodeMessage[response](reply.message).Errno == 0, reply.Boots
+	}
+	if access := reply.Access; access != nil && !n.isPeer {
+		if access.Kind == readAccess {
+			access.Stamp = stamp{Boot: n.greeting.Boots[access.Server]}
+		}
+		n.accesses = append(n.accesses, *access)
+	}
+}
+
+// confirmSyncs asks the metadata servers whether the syncs of the last exchange have missed a lost write.
+func (n *clientNetwork) confirmSyncs() error {
+	first := slices.IndexFunc(n.accesses, func(access chunkAccess) bool { return access.Kind == syncAccess })
+	if first < 0 {
+		return nil
+	}
+	envelopes := addressEnvelopes(MetadataServerCount, requestEnvelope{Command: confirmSyncCommand, File: n.file, Accesses: n.accesses[first:]})
+	if n.accesses = n.accesses[:first:first]; n.file != 0 {
+		envelopes = envelopes[n.file.GetServer():][:1]
+	}
+	_, err := n.callServers(envelopes)
+	return err
+}

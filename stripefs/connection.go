@@ -1,0 +1,174 @@
+package stripefs
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// maximumDiskErrorCount is the number of times that a client sends a step with MustComplete, before it leaves it to helpers.
+const maximumDiskErrorCount = 3
+
+// connection delivers envelopes across restarts of the servers. A client shares it with its siblings.
+type connection struct {
+	wire.Network
+	// isPlain is whether the servers are from StartServer, and take no envelopes. Otherwise greeting is their first reply.
+	isPlain  bool
+	greeting responseEnvelope
+	// clientCount is the number of client IDs that have been derived from the greeting's.
+	clientCount  int
+	acknowledged [MetadataServerCount]stamp
+}
+
+// greetServers sends the client's first requests. Plain servers execute them, and the others return a greeting.
+func (c *connection) greetServers(requests []wire.Request) ([][]byte, error) {
+	for range maximumAttempts {
+		responses, err := c.resendUntilAnswered(requests)
+		if err != nil {
+			return nil, err
+		}
+		_, isEnvelope := decodeEnvelope(responses[0], &c.greeting)
+		if c.isPlain = !isEnvelope; c.greeting.Status != inactiveStatus {
+			return responses, nil
+		}
+		if err := c.activateServers(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, syscall.ETIMEDOUT
+}
+
+// resendUntilAnswered waits for a server that is down as long as for a lock.
+func (c *connection) resendUntilAnswered(requests []wire.Request) (responses [][]byte, err error) {
+	responses = make([][]byte, len(requests))
+	for attempt, backoff := 0, initialBackoff; attempt < maximumAttempts; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
+		var indexes []int
+		var unanswered []wire.Request
+		for index, response := range responses {
+			if len(response) == 0 {
+				indexes, unanswered = append(indexes, index), append(unanswered, requests[index])
+			}
+		}
+		var received [][]byte
+		received, err = c.Network.Exchange(unanswered)
+		for index, response := range received {
+			responses[indexes[index]] = response
+		}
+		if !errors.Is(err, wire.ErrConnectionLost) {
+			break
+		}
+		c.Network.Sleep(backoff)
+	}
+	return responses, err
+}
+
+// exchangeEnvelopes returns the replies to envelopes, whatever their errors.
+func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseEnvelope, error) {
+	requests, replies := make([]wire.Request, len(envelopes)), make([]responseEnvelope, len(envelopes))
+	for index, envelope := range envelopes {
+		if envelope.server < MetadataServerCount {
+			envelope.Acknowledged = c.acknowledged[envelope.server]
+		}
+		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
+	}
+	responses, err := c.resendUntilAnswered(requests)
+	for index := 0; err == nil && index < len(replies); index++ {
+		var isEnvelope bool
+		if replies[index].message, isEnvelope = decodeEnvelope(responses[index], &replies[index]); !isEnvelope {
+			err = fmt.Errorf("response of %s: %w", GetServerName(envelopes[index].server), syscall.EPROTO)
+		}
+	}
+	return replies, err
+}
+
+func (r *responseEnvelope) getError() error {
+	if r.Errno == 0 {
+		return nil
+	}
+	return &describedErrno{r.Description, syscall.Errno(r.Errno)}
+}
+
+// sendEnvelopes is exchangeEnvelopes, and returns the first error of any reply.
+func (c *connection) sendEnvelopes(envelopes []requestEnvelope) ([]responseEnvelope, error) {
+	replies, err := c.exchangeEnvelopes(envelopes)
+	for index := 0; err == nil && index < len(replies); index++ {
+		err = replies[index].getError()
+	}
+	return replies, err
+}
+
+// callServers is sendEnvelopes. It also activates servers, and returns only replies that no restart can undo.
+func (c *connection) callServers(envelopes []requestEnvelope) ([]responseEnvelope, error) {
+	replies, err := c.exchangeEnvelopes(envelopes)
+	for index := 0; err == nil && index < len(replies); index++ {
+		err = c.settleReply(envelopes[index], &replies[index])
+	}
+	return replies, err
+}
+
+// settleReply resends envelope until reply is final.
+func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope) error {
+	for attempt, errorCount := 0, 0; attempt < maximumAttempts; attempt++ {
+		isBackedUp, err := c.updateBackup(envelope.server, reply.Unacknowledged)
+		switch {
+		case err != nil || !isBackedUp:
+		case reply.Errno != 0:
+			if errorCount++; !envelope.MustComplete || errorCount == maximumDiskErrorCount {
+				return reply.getError()
+			}
+		case reply.Status == inactiveStatus:
+			err = c.activateServers()
+		case reply.Status != resendStatus:
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		replies, err := c.exchangeEnvelopes([]requestEnvelope{envelope})
+		if err != nil {
+			return err
+		}
+		*reply = replies[0]
+	}
+	return syscall.ETIMEDOUT
+}
+
+// updateBackup returns false if server has restarted, and may have undone changes.
+func (c *connection) updateBackup(server int, changes *changeBatch) (bool, error) {
+	if changes == nil {
+		return true, nil
+	}
+	update := requestEnvelope{server: getBackupServer(server), Command: updateBackupCommand, Changes: []changeBatch{*changes}}
+	replies, err := c.callServers([]requestEnvelope{update})
+	if err != nil || replies[0].Status == supersededStatus {
+		return false, err
+	}
+	c.acknowledged[server] = changes.Last
+	return true, nil
+}
+
+// peerHost sends the requests of a server to the other servers as a client does.
+type peerHost struct {
+	wire.Host
+	idleNetworks []*clientNetwork
+}
+
+func (h *peerHost) Exchange(requests []wire.Request) ([][]byte, error) {
+	network := &clientNetwork{connection: &connection{Network: hostNetwork{h.Host}}, isPeer: true}
+	if last := len(h.idleNetworks) - 1; last >= 0 {
+		network, h.idleNetworks = h.idleNetworks[last], h.idleNetworks[:last]
+	}
+	defer func() { h.idleNetworks = append(h.idleNetworks, network) }()
+	return network.Exchange(requests)
+}
+
+type hostNetwork struct{ wire.Host }
+
+func (n hostNetwork) Sleep(duration time.Duration) {
+	hasElapsed := false
+	n.StartTimer(duration, func() error { hasElapsed = true; return nil })
+	_ = n.WaitUntil(func() bool { return hasElapsed }) // The next Exchange fails too.
+}

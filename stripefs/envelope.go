@@ -1,0 +1,142 @@
+package stripefs
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// A server from StartRestartableServer takes each request, and returns each response, in an envelope: envelopePrefix,
+// the length of a header, the header and the unchanged message. No CBOR message starts with the prefix.
+const envelopePrefix = "\xfd"
+
+// stamp orders the events of one server. Boot is its boot verifier, which increases whenever it may have lost changes.
+type stamp struct {
+	_           struct{} `cbor:",toarray"`
+	Boot, Index uint64
+}
+
+func (s stamp) isAfter(other stamp) bool {
+	return cmp.Or(cmp.Compare(s.Boot, other.Boot), cmp.Compare(s.Index, other.Index)) > 0
+}
+
+// bootVerifiers holds one stamp.Boot for each server.
+type bootVerifiers [ServerCount]uint64
+
+// command selects the handler of an envelope.
+type command uint8
+
+const (
+	executeCommand command = iota
+	acquireFenceCommand
+	announceWriteCommand
+	confirmSyncCommand
+	// The commands of activation.go. A server accepts them while it is inactive.
+	getStatusCommand
+	flushCommand
+	exportBackupCommand
+	restoreBackupCommand
+	updateBackupCommand
+	announceBootsCommand
+	activateCommand
+)
+
+type requestEnvelope struct {
+	_       struct{} `cbor:",toarray"`
+	Command command
+	// Attempt and Step identify the request, so that a server executes it once.
+	Attempt *callAttempt
+	Step    int
+	// MustComplete is whether the attempt has made a change that only its remaining steps make consistent.
+	MustComplete bool
+	Write        *announcedWrite
+	// Accesses are the client's requests to storage servers since its last one to a metadata server, which was on File.
+	File     ID
+	Accesses []chunkAccess
+	// Boot, unless 0, is the only boot verifier under which the server may execute the request.
+	Boot uint64
+	// Acknowledged is the last change of the server that this client has stored in its backup.
+	Acknowledged stamp
+	Changes      []changeBatch
+	Statuses     []bootStatus
+
+	server  int
+	message []byte
+}
+
+// replyStatus says why a server has not executed a request.
+type replyStatus uint8
+
+const (
+	executedStatus replyStatus = iota
+	// greetingStatus answers a message without an envelope. The reply has a ClientID.
+	greetingStatus
+	inactiveStatus
+	// resendStatus asks for the same request after the backup has been updated.
+	resendStatus
+	// attemptEndedStatus answers a step of an attempt whose owner has started a later one.
+	attemptEndedStatus
+	supersededStatus
+	// leaseHeldStatus and leaseExpiredStatus answer an opExtendSize whose hole overlaps an earlier write.
+	leaseHeldStatus
+	leaseExpiredStatus
+)
+
+type responseEnvelope struct {
+	_      struct{} `cbor:",toarray"`
+	Status replyStatus
+	// Errno and Description are the error of the envelope's handler. Those of the request's are in its response.
+	Errno       uint32
+	Description string
+	ClientID    string
+	FenceCount  uint64
+	Access      *chunkAccess
+	// Holders have locks on an object of a request that has returned EAGAIN.
+	Holders []callAttempt
+	// Boots is what a metadata server knows of the storage servers, in a greeting and at the start of a truncate.
+	Boots *bootVerifiers
+	// Unacknowledged must reach the server's backup before the client may use the response.
+	Unacknowledged *changeBatch
+	Changes        []changeBatch
+	BootStatus     *bootStatus
+	Trims          []chunkAccess
+
+	message []byte
+}
+
+// encodeEnvelope leaves capacity for the suffix of appendAddressee.
+func encodeEnvelope(header any, message []byte) []byte {
+	const spareCapacity = 64
+	encoded := encodeValue(header)
+	envelope := append(make([]byte, 0, len(encoded)+len(message)+spareCapacity), envelopePrefix...)
+	return append(append(binary.AppendUvarint(envelope, uint64(len(encoded))), encoded...), message...)
+}
+
+// decodeEnvelope is the inverse of encodeEnvelope.
+func decodeEnvelope(envelope []byte, header any) (message []byte, isValid bool) {
+	rest, hasPrefix := bytes.CutPrefix(envelope, []byte(envelopePrefix))
+	length, width := binary.Uvarint(rest)
+	if !hasPrefix || width <= 0 || length > uint64(len(rest)-width) {
+		return nil, false
+	}
+	return rest[width:][length:], wire.Decode(rest[width:][:length], header) == nil
+}
+
+// encodeValue is wire.Encode for the types of this package, all of whose values have an encoding.
+func encodeValue(value any) []byte {
+	encoded, err := wire.Encode(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// decodeMessage returns the zero T for a message of another type. The result aliases message.
+func decodeMessage[T request | response](message []byte) *T {
+	if value := new(T); wire.DecodeInPlace(message, value) == nil {
+		return value
+	}
+	return new(T)
+}

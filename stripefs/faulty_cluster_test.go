@@ -1,0 +1,134 @@
+package stripefs_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+type diskChange = func(disk.Disk) error
+
+// journaledDisk persists its changes in order, at each sync.
+type journaledDisk struct {
+	disk.Disk
+	cluster     *faultyCluster
+	changes     []diskChange
+	syncedCount int
+}
+
+func (d *journaledDisk) applyChange(change diskChange) error {
+	err := d.cluster.getDiskError()
+	if err == nil {
+		err = change(d.Disk)
+	}
+	if err == nil {
+		d.changes = append(d.changes, change)
+	}
+	return err
+}
+
+func (d *journaledDisk) Create(path string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Create(path) })
+}
+
+func (d *journaledDisk) Mkdir(path string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Mkdir(path) })
+}
+
+func (d *journaledDisk) Unlink(path string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Unlink(path) })
+}
+
+func (d *journaledDisk) Rmdir(path string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Rmdir(path) })
+}
+
+func (d *journaledDisk) Rename(path, newPath string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Rename(path, newPath) })
+}
+
+func (d *journaledDisk) WriteAt(path string, data []byte, offset int64) error {
+	data = bytes.Clone(data)
+	return d.applyChange(func(inner disk.Disk) error { return inner.WriteAt(path, data, offset) })
+}
+
+func (d *journaledDisk) Trim(path string, size int64) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.Trim(path, size) })
+}
+
+func (d *journaledDisk) SetAttribute(path, name, value string) error {
+	return d.applyChange(func(inner disk.Disk) error { return inner.SetAttribute(path, name, value) })
+}
+
+func (d *journaledDisk) Fsync(string) error     { return d.Syncfs() }
+func (d *journaledDisk) Fdatasync(string) error { return d.Syncfs() }
+
+func (d *journaledDisk) Syncfs() error {
+	err := d.cluster.getDiskError()
+	if err == nil {
+		d.syncedCount = len(d.changes)
+	}
+	return err
+}
+
+// faultyCluster runs production servers on journaled disks in memory.
+type faultyCluster struct {
+	wire.LocalCluster
+	t        *testing.T
+	model    string
+	disks    [stripefs.ServerCount]*journaledDisk
+	handlers [stripefs.ServerCount]wire.Handler
+	// interceptMessage runs before each request to server and before each response. It reports whether the message is lost.
+	interceptMessage func(server int) bool
+	// getDiskError returns the result of the next change or sync.
+	getDiskError func() error
+}
+
+func startFaultyCluster(t *testing.T, model string) *faultyCluster {
+	c := &faultyCluster{t: t, model: model}
+	c.disableFaults()
+	for server := range c.disks {
+		c.disks[server] = new(journaledDisk)
+		c.restartServer(server, false)
+	}
+	requireNoError(t, stripefs.NewClient(c).SyncAll())
+	return c
+}
+
+func (c *faultyCluster) disableFaults() {
+	c.interceptMessage, c.getDiskError = func(int) bool { return false }, func() error { return nil }
+}
+
+func (c *faultyCluster) restartServer(server int, losesPower bool) {
+	empty := testutil.RequireValue(record.NewEmptyDisks([]record.Server{{Name: "server", Model: c.model, SectorSize: 4096}}))(c.t)
+	previous := c.disks[server]
+	if losesPower {
+		previous.changes = previous.changes[:previous.syncedCount]
+	}
+	for _, change := range previous.changes {
+		requireNoError(c.t, change(empty[0]))
+	}
+	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount}
+	handler, _, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
+	requireNoError(c.t, err)
+	c.handlers[server] = handler
+}
+
+func (c *faultyCluster) Exchange(requests []wire.Request) (responses [][]byte, err error) {
+	responses = make([][]byte, len(requests))
+	for index, request := range requests {
+		if !c.interceptMessage(request.Server) {
+			responses[index] = testutil.RequireValue(c.handlers[request.Server](request.Message))(c.t)
+		}
+		if responses[index] == nil || c.interceptMessage(request.Server) {
+			responses[index], err = nil, wire.ErrConnectionLost
+		}
+	}
+	return responses, err
+}
