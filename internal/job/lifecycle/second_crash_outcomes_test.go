@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
@@ -25,8 +27,7 @@ import (
 var (
 	outcomeScriptCount = flag.Uint64("outcome-scripts", 36, "number of random scripts whose outcomes after two crashes are compared")
 	firstOutcomeSeed   = flag.Uint64("first-outcome-seed", 0, "seed of the first of them")
-	firstCrashCount    = flag.Int("first-crashes", 3, "number of real first crashes per script")
-	secondCrashCount   = flag.Int("second-crashes", 100, "number of real second crashes per first crash")
+	pairLimit          = flag.Int("pair-limit", 1000, "number of pairs of images above which a script is generated again")
 )
 
 // outcomeSource takes the bodies of run and restart. Only the first restart changes files, so check describes what the
@@ -108,7 +109,7 @@ func drawOutcomeScript(random *rand.Rand) string {
 		drawStatement = drawSectorStatement
 	}
 	var run, restart string
-	for index := range random.IntN(3) {
+	for index := range 1 + random.IntN(3) {
 		run += fmt.Sprintf("    if rank == %d:\n        %s\n", random.IntN(2), drawStatement(random, 'A'+byte(index)))
 		if random.IntN(2) == 0 {
 			run += "    io.barrier()\n"
@@ -120,75 +121,150 @@ func drawOutcomeScript(random *rand.Rand) string {
 	return fmt.Sprintf(outcomeSource, run, restart)
 }
 
-// drawCrashes returns up to count of the first 4,096 crashes of g.
-func drawCrashes(random *rand.Rand, g *persistence.Graph, count int) (crashes []persistence.Set) {
-	for state := range g.EnumerateStates() {
-		crash := slices.Clone(state)
-		g.CloseDownward(crash)
-		if crashes = append(crashes, crash); len(crashes) == 4096 {
-			break
+// listIdleNodes returns the unsynced micro-operations of the servers on which no client call changes anything.
+func listIdleNodes(g *persistence.Graph) (nodes []persistence.Node) {
+	isUsed := map[int32]bool{}
+	for node := range g.NewPersistSet().GetNodes() {
+		if g.Trace.Events[g.GetEvent(node)].Call != trace.None {
+			isUsed[g.GetProcess(node)] = true
+		} else if g.GetForcingEvent(node) == trace.None {
+			nodes = append(nodes, node)
 		}
 	}
-	random.Shuffle(len(crashes), func(a, b int) { crashes[a], crashes[b] = crashes[b], crashes[a] })
-	return crashes[:min(count, len(crashes))]
+	return slices.DeleteFunc(nodes, func(node persistence.Node) bool { return isUsed[g.GetProcess(node)] })
 }
 
-// listRealOutcomes performs pairs of crashes on whole images, with the real servers and the stock interpreter.
-func listRealOutcomes(t *testing.T, random *rand.Rand, g *persistence.Graph, program task.Program) map[string]bool {
-	runner, outcomes := NewRunner(g, program), map[string]bool{}
-	for _, crash := range drawCrashes(random, g, *firstCrashCount) {
-		second, result := runner.recordRestart(crash, runner.builder.Build(crash).GetDisks(), runner.selectRanks(runner.findScriptRestart(), nil))
+// listDistinctCrashes returns one crash per image of g, or nil if g has too many states to enumerate. The start-up of
+// ten idle servers alone has 3^10 states, so the results of listIdleNodes are all lost or all kept.
+func listDistinctCrashes(g *persistence.Graph) (crashes []persistence.Set) {
+	builder, isSeen, remainingCount := image.NewBuilder(g), map[digest.Hash]bool{}, 4**pairLimit
+	class, state, idleNodes := g.NewClass(), g.NewSet(), listIdleNodes(g)
+	for _, node := range idleNodes {
+		class.Exclude(node)
+	}
+	addCrash := func(keptNodes []persistence.Node) {
+		crash := slices.Clone(state)
+		for _, node := range keptNodes {
+			crash.Add(node)
+		}
+		g.CloseDownward(crash)
+		if hash := builder.Hash(crash); !isSeen[hash] {
+			isSeen[hash], crashes = true, append(crashes, crash)
+		}
+	}
+	var enumerateStates func(nodes []persistence.Node)
+	enumerateStates = func(nodes []persistence.Node) {
+		switch {
+		case remainingCount < 0:
+		case len(nodes) == 0:
+			remainingCount--
+			addCrash(nil)
+			addCrash(idleNodes)
+		case class.GetValue(nodes[0]) == persistence.Out:
+			enumerateStates(nodes[1:])
+		default:
+			state.Add(nodes[0])
+			enumerateStates(nodes[1:])
+			state.Remove(nodes[0])
+			mark := class.GetMark()
+			class.Exclude(nodes[0])
+			enumerateStates(nodes[1:])
+			class.Undo(mark)
+		}
+	}
+	if enumerateStates(slices.Collect(g.NewPersistSet().GetNodes())); remainingCount < 0 {
+		return nil
+	}
+	return crashes
+}
+
+// listRealOutcomes performs every pair of crashes on whole images, with the real servers and the stock interpreter.
+// It returns nil if pairCount would exceed *pairLimit.
+func listRealOutcomes(t *testing.T, g *persistence.Graph, program task.Program) (outcomes map[string]bool, pairCount int) {
+	runner, secondCrashes := NewRunner(g, program), map[*secondTrace][]persistence.Set{}
+	for _, crash := range listDistinctCrashes(g) {
+		scenario := runner.selectRanks(runner.findScriptRestart(), nil)
+		second, result := runner.recordRestart(crash, runner.builder.Build(crash).GetDisks(), scenario)
 		if second == nil || second.buildGraph() != nil {
 			t.Fatalf("restart has the result %+v, expected a trace", result)
 		}
+		secondCrashes[second] = listDistinctCrashes(second.graph)
+		if pairCount += len(secondCrashes[second]); secondCrashes[second] == nil || pairCount > *pairLimit {
+			return nil, 0
+		}
+	}
+	outcomes = map[string]bool{}
+	for second, crashes := range secondCrashes {
 		builder := image.NewBuilder(second.graph)
-		for _, secondCrash := range drawCrashes(random, second.graph, *secondCrashCount) {
-			failures, _ := task.RunProgram(second.program, builder.Build(secondCrash).GetDisks(), nil)
+		for _, crash := range crashes {
+			failures, _ := task.RunProgram(second.program, builder.Build(crash).GetDisks(), nil)
 			for _, failure := range failures {
 				outcomes[failure.Message] = true
 			}
 		}
 	}
-	return outcomes
+	return outcomes, pairCount
+}
+
+// compareOutcomes requires that both symbolic evaluations of source have each real outcome. pairCount is 0 if the
+// pairs are too many. seed selects the models.
+func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pairCount int) {
+	models := persistence.GetModelNames()
+	count := uint64(len(models))
+	options := workload.Options{MetadataModel: models[seed%count], StorageModel: models[(seed+seed/count)%count], SectorSize: 512}
+	files := trace.Workload{Main: "test.star", Files: map[string][]byte{"test.star": []byte(source)}}
+	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), files))(t)
+	recorded := testutil.RequireValue(workload.Record(t.Context(), loaded, options))(t)
+	if seed%5 > 0 { // The bare contract must include the outcomes too.
+		recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
+	}
+	g, program := testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
+	expected, pairCount := listRealOutcomes(t, g, program)
+	if pairCount == 0 {
+		return 0, 0
+	}
+	buildPhases := func(contract *graph.Graph) []task.Phase {
+		phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem())
+		return phases
+	}
+	newGraph := func() (*graph.Graph, error) { return graph.Build(recorded, nil) }
+	for name, evaluation := range map[string]*secondcrash.Evaluation{
+		"execution":      testutil.RequireValue(secondcrash.EvaluateExecution(g, program, guard.Exported{}, explore.Options{}))(t),
+		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, newGraph, buildPhases, guard.Exported{}, explore.Options{}))(t),
+	} {
+		missed := maps.Clone(expected)
+		for _, leaf := range evaluation.Leaves {
+			if leaf.Limit != nil {
+				t.Fatalf("the %s has the limit %v for:\n%s", name, leaf.Limit, source)
+			}
+			delete(missed, leaf.Failure.Message)
+		}
+		if len(missed) > 0 {
+			t.Errorf("with %+v, the %s lacks %s for:\n%s", options, name, slices.Min(slices.Collect(maps.Keys(missed))), source)
+		}
+	}
+	return len(expected), pairCount
 }
 
 func TestSecondCrashesIncludeEveryRealOutcome(t *testing.T) {
 	t.Parallel()
-	models, realCount, symbolicCount := persistence.GetModelNames(), 0, 0
+	var totalOutcomeCount, totalPairCount, generatedCount atomic.Int64
+	t.Cleanup(func() {
+		t.Logf("generated %d scripts; the enumerated ones have %d pairs and %d outcomes",
+			generatedCount.Load(), totalPairCount.Load(), totalOutcomeCount.Load())
+		if count := totalOutcomeCount.Load(); count < 4*int64(*outcomeScriptCount) {
+			t.Errorf("got %d real outcomes, expected at least 4 per script", count)
+		}
+	})
 	for seed := *firstOutcomeSeed; seed < *firstOutcomeSeed+*outcomeScriptCount; seed++ {
-		random, model := rand.New(rand.NewPCG(seed, 3)), models[seed%uint64(len(models))]
-		source := drawOutcomeScript(random)
-		files := trace.Workload{Main: "test.star", Files: map[string][]byte{"test.star": []byte(source)}}
-		loaded := testutil.RequireValue(workload.LoadScript(t.Context(), files))(t)
-		recorded := testutil.RequireValue(workload.Record(t.Context(), loaded, workload.Options{MetadataModel: model, StorageModel: model, SectorSize: 512}))(t)
-		if seed%5 > 0 { // The bare contract must include the outcomes too.
-			recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
-		}
-		g, program := testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
-		expected := listRealOutcomes(t, random, g, program)
-		buildPhases := func(contract *graph.Graph) []task.Phase {
-			phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem())
-			return phases
-		}
-		newGraph := func() (*graph.Graph, error) { return graph.Build(recorded, nil) }
-		for name, evaluation := range map[string]*secondcrash.Evaluation{
-			"execution":      testutil.RequireValue(secondcrash.EvaluateExecution(g, program, guard.Exported{}, explore.Options{}))(t),
-			"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, newGraph, buildPhases, guard.Exported{}, explore.Options{}))(t),
-		} {
-			missed := maps.Clone(expected)
-			for _, leaf := range evaluation.Leaves {
-				if leaf.Limit != nil {
-					t.Fatalf("seed %d: the %s has the limit %v", seed, name, leaf.Limit)
-				}
-				delete(missed, leaf.Failure.Message)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, outcomeCount, pairCount := rand.New(rand.NewPCG(seed, 3)), 0, 0
+			for ; pairCount == 0; generatedCount.Add(1) {
+				outcomeCount, pairCount = compareOutcomes(t, drawOutcomeScript(random), seed)
 			}
-			if realCount, symbolicCount = realCount+len(expected), symbolicCount+len(evaluation.Leaves); len(missed) > 0 {
-				t.Errorf("seed %d, model %s: the %s lacks %s for:\n%s", seed, model, name, slices.Min(slices.Collect(maps.Keys(missed))), source)
-			}
-		}
-	}
-	t.Logf("%d real outcomes are among %d symbolic ones", realCount, symbolicCount)
-	if realCount < 4*int(*outcomeScriptCount) {
-		t.Errorf("got %d real outcomes, expected at least 4 per script", realCount)
+			totalOutcomeCount.Add(int64(outcomeCount))
+			totalPairCount.Add(int64(pairCount))
+		})
 	}
 }
