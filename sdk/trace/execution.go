@@ -39,6 +39,9 @@ const RedundantExecutions = "redundant_executions"
 // SelectionLimit is the ScheduleCoverage.Kind which says that a higher Workload.RunBudget may remove some Execution.Errors.
 const SelectionLimit = "selection_limit"
 
+// ContractSummary is the ScheduleCoverage.Kind whose Text is the JSON of what the contract graphs add to the report.
+const ContractSummary = "contract_summary"
+
 // DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
 const (
 	DeferredExecutions   = "deferred_executions"

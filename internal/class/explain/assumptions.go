@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 const (
@@ -38,13 +39,39 @@ type edgeSearch struct {
 	evaluator           *guard.Evaluator
 	// workLimit is the sum of the step counts of the solver and evaluator at which edgeWorkBudget ends.
 	workLimit int64
+	// tails is nil unless the graph is a contract graph.
+	tails map[persistence.Node]Tail
+}
+
+func (e *explainer) newEdgeSearch(layer task.Layer) *edgeSearch {
+	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, layer)}
+	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget
+	return s
+}
+
+// getRequiredOperation returns the operation that is incomplete without node.
+func (s *edgeSearch) getRequiredOperation(node persistence.Node) *finding.Operation {
+	if tail, isTail := s.tails[node]; isTail {
+		node = tail.Extension
+	}
+	return s.GetOperation(node)
+}
+
+// testComplete returns the condition that none of nodes is missing.
+func (s *edgeSearch) testComplete(nodes []persistence.Node) guard.Guard {
+	literals := s.listLiterals(nodes)
+	for index, node := range nodes {
+		if tail, isTail := s.tails[node]; isTail {
+			literals[index] = s.table.Or(literals[index], s.table.NewLiteral(tail.Begin).Not())
+		}
+	}
+	return s.table.And(literals...)
 }
 
 // listAssumptions returns report.Finding.Assumptions. Each class of c gets edges of its own, so that the assumption
 // for one file does not hide the failure of another in the same crashes.
 func (e *explainer) listAssumptions(c *cause) []string {
-	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, c.first.failure.Layer)}
-	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget
+	s := e.newEdgeSearch(c.first.failure.Layer)
 	for _, x := range c.examples {
 		if required, trigger := x.Cause.SplitNodes(); required != finding.NoNode {
 			s.addKinds(finding.Edge{Required: s.GetOperation(required), Trigger: s.GetOperation(trigger)})
@@ -90,11 +117,11 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 		if required == finding.NoNode { // The failure lasts to the end of the trace.
 			return false
 		}
-		edge, isTriggered := finding.Edge{Required: s.GetOperation(required), Trigger: s.GetOperation(trigger)}, guard.True
+		edge, isTriggered := finding.Edge{Required: s.getRequiredOperation(required), Trigger: s.GetOperation(trigger)}, guard.True
 		if trigger != finding.NoNode {
 			isTriggered = s.table.Or(s.listLiterals(append(slices.Clip(present[edge.Trigger]), trigger))...)
 		}
-		isComplete := s.table.And(s.listLiterals(append(slices.Clip(absent[edge.Required]), required))...)
+		isComplete := s.testComplete(append(slices.Clip(absent[edge.Required]), required))
 		class, s.edges = s.table.And(class, s.table.Or(isTriggered.Not(), isComplete)), append(s.edges, edge)
 		s.addKinds(edge)
 	}
@@ -124,8 +151,8 @@ type literalGroups map[*finding.Operation][]persistence.Node
 func (s *edgeSearch) groupLiterals(class guard.Guard, isPositive bool) literalGroups {
 	groups := literalGroups{}
 	s.table.VisitLiterals(class, func(node persistence.Node, isIn bool) {
-		if isIn == isPositive {
-			groups[s.GetOperation(node)] = append(groups[s.GetOperation(node)], node)
+		if _, isTail := s.tails[node]; isIn == isPositive && (!isIn || !isTail) {
+			groups[s.getRequiredOperation(node)] = append(groups[s.getRequiredOperation(node)], node)
 		}
 	})
 	if isPositive {
@@ -154,7 +181,7 @@ func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present
 	stepLimit := s.table.GetSolverStepCount() + int64(min(relevanceStepBudget, s.getRemainingWork()-edgeWorkBudget/2))
 	for _, required := range absent.listOperations(kind.required) {
 		for _, trigger := range s.selectTriggers(kind, required, triggers) {
-			violation := s.table.And(s.listLiterals(absent[required])...).Not()
+			violation := s.testComplete(absent[required]).Not()
 			if len(trigger.Nodes) > 0 {
 				unordered := slices.DeleteFunc(slices.Clone(present[trigger]), func(node persistence.Node) bool {
 					return s.HasEdge(absent[required], node)

@@ -83,7 +83,17 @@ func Explain(table *guard.Table, result explore.Result) *Explanation {
 	return explainLeaves(table, result, &imageEvaluator{unexplored: guard.False})
 }
 
-func explainLeaves(table *guard.Table, result explore.Result, images *imageEvaluator) *Explanation {
+// FindCauses returns the findings of Explain, without the guards of their states.
+func FindCauses(table *guard.Table, result explore.Result) (findings []report.Finding) {
+	e := newExplainer(table, &imageEvaluator{unexplored: guard.False})
+	e.assignCauses(result)
+	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
+		findings = append(findings, *e.buildFinding(e.causes[id]))
+	}
+	return findings
+}
+
+func newExplainer(table *guard.Table, images *imageEvaluator) *explainer {
 	e := &explainer{
 		table: table, graph: table.GetGraph(), solver: table.NewSolver(), images: images,
 		causes: map[string]*cause{}, limits: map[task.LimitError][]guard.Guard{},
@@ -91,6 +101,11 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	e.assumeNoLoss = table.NewSubstitution(func(node persistence.Node) guard.Guard {
 		return table.NewLiteral(e.graph.GetEventNode(e.graph.GetEvent(node)))
 	})
+	return e
+}
+
+// assignCauses sets e.causes, e.limits and e.lower.
+func (e *explainer) assignCauses(result explore.Result) {
 	levels := make([][]explore.Leaf, 1+task.LayerCount)
 	for _, leaf := range result.Leaves {
 		if leaf.Limit != nil {
@@ -101,10 +116,14 @@ func explainLeaves(table *guard.Table, result explore.Result, images *imageEvalu
 	}
 	e.lower = guard.False
 	for _, leaves := range levels {
-		e.lower = table.Or(e.lower, e.explainLevel(leaves, e.lower))
+		e.lower = e.table.Or(e.lower, e.explainLevel(leaves, e.lower))
 	}
 	e.mergeCauses()
+}
 
+func explainLeaves(table *guard.Table, result explore.Result, images *imageEvaluator) *Explanation {
+	e := newExplainer(table, images)
+	e.assignCauses(result)
 	explanation := &Explanation{table: table}
 	// PredictVerdict uses the reduced unions instead of the leaves, so that the audit also tests grouping and reduction.
 	var roots, unions []guard.Guard

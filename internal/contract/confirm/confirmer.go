@@ -20,6 +20,8 @@ type Servers interface {
 	ReproduceFailure(plan Plan) (hasNewCause bool, err error)
 	// ListCauses returns the causes that recorded executions are known to have.
 	ListCauses() []Cause
+	// ListAssumptions returns those of the findings of recorded executions.
+	ListAssumptions() []string
 	// ChargeWork counts work beyond the solvers' steps, and reports whether the confirmation must end.
 	ChargeWork(work explore.Work) (isOverBudget bool)
 }
@@ -113,7 +115,7 @@ func (c *Confirmer) resolveModel(
 func (c *Confirmer) reproduceCube(suspect Suspect, cube guard.Cube) (hasNewCause bool, err error) {
 	changeLists := [][]secondcrash.Change{nil}
 	if suspect.IsSecondCrash {
-		changeLists = [][]secondcrash.Change{suspect.ListRestartChanges(cube), nil}
+		changeLists = [][]secondcrash.Change{suspect.Pairs.ListRestartChanges(cube), nil}
 	}
 	for _, restartChanges := range changeLists {
 		for _, model := range []serverModel{metadataJournals, dataJournals, guaranteedServers} {

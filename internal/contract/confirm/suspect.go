@@ -32,13 +32,13 @@ func GetAssertion(failure task.Failure) Assertion {
 // Suspect is an assertion that may fail on the union of Guards.
 type Suspect struct {
 	Assertion
-	// Message is that of one of its failures.
-	Message string
-	Guards  []guard.Guard
+	// Guards has the guard of each of Leaves.
+	Leaves []explore.Leaf
+	Guards []guard.Guard
 	// Samples are crashes in Guards that may have different causes, of a kind that no Cause excludes. Each is tried once.
 	Samples []guard.Cube
-	// ListRestartChanges, for a second crash, returns what a cube requires of the restart, in order.
-	ListRestartChanges func(guard.Cube) []secondcrash.Change
+	// Pairs is the evaluation of a second crash.
+	Pairs *secondcrash.Evaluation
 }
 
 // GroupLeaves returns a suspect for each assertion, and the distinct limits, that some crash may reach in leaves.
@@ -55,10 +55,12 @@ func GroupLeaves(table *guard.Table, leaves []explore.Leaf) (suspects []Suspect,
 			continue
 		}
 		assertion := GetAssertion(*leaf.Failure)
-		if index := slices.IndexFunc(suspects, func(known Suspect) bool { return known.Assertion == assertion }); index >= 0 {
-			suspects[index].Guards = append(suspects[index].Guards, leaf.Guard)
-		} else if isReachable(leaf) {
-			suspects = append(suspects, Suspect{Assertion: assertion, Message: leaf.Failure.Message, Guards: []guard.Guard{leaf.Guard}})
+		index := slices.IndexFunc(suspects, func(known Suspect) bool { return known.Assertion == assertion })
+		if index < 0 && isReachable(leaf) {
+			index, suspects = len(suspects), append(suspects, Suspect{Assertion: assertion})
+		}
+		if index >= 0 {
+			suspects[index].Leaves, suspects[index].Guards = append(suspects[index].Leaves, leaf), append(suspects[index].Guards, leaf.Guard)
 		}
 	}
 	return suspects, limits

@@ -51,6 +51,7 @@ func (e *encoder) addMarker(changes []*change) int {
 		event.Op, event.Offset, event.Data = trace.Write, int64(first.slot)*e.sectorSize, markerData[:count*int(e.sectorSize)]
 	}
 	e.markers = append(e.markers, marker{e.addEvent(event), changes[:count]})
+	e.events[len(e.events)-1].Call = first.call.index
 	return count
 }
 

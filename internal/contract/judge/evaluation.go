@@ -172,6 +172,10 @@ func (e *evaluation) resolveSuspects(g *graph.Graph, suspects []confirm.Suspect)
 	for _, suspect := range suspects {
 		e.workLimit = e.EvaluationWork + budget
 		isResolved, err := confirmer.ResolveSuspect(suspect)
+		if isResolved {
+			e.workLimit = e.EvaluationWork + budget
+			err = e.completeAssumptions(confirmer, suspect)
+		}
 		if err != nil {
 			return err
 		}
@@ -188,7 +192,7 @@ func describeOpenFailure(suspect confirm.Suspect) string {
 	if suspect.IsSecondCrash {
 		crashes = "a second crash"
 	}
-	return suspect.Message + ": the contract permits this after " + crashes + ", and it was neither reproduced nor refuted"
+	return suspect.Leaves[0].Failure.Message + ": the contract permits this after " + crashes + ", and it was neither reproduced nor refuted"
 }
 
 func (e *evaluation) chargeSolverSteps() {
@@ -208,6 +212,7 @@ func (e *evaluation) getKnowledge() *Knowledge {
 	if known := e.selector.Progress.Knowledge; e.Knowledge == nil {
 		known.Causes, known.Executions = slices.Clip(known.Causes), slices.Clip(known.Executions)
 		known.CallSites, known.ExploredFirst = slices.Clip(known.CallSites), slices.Clip(known.ExploredFirst)
+		known.Findings = slices.Clip(known.Findings)
 		e.Knowledge, e.BaseVersion = &known, known.getVersion()
 	}
 	return e.Knowledge

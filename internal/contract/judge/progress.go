@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -47,6 +48,8 @@ type Execution struct {
 type Knowledge struct {
 	Causes     []confirm.Cause
 	Executions []Execution
+	// Findings are those of the program in any explored execution. An ID recurs with further assumptions.
+	Findings []report.Finding
 	// CallSites are those of Executions that the first execution lacks.
 	CallSites []confirm.CallSite
 	// ExploredFirst lists the values of Item.IsSecondCrash for which Causes has those of the first execution.
@@ -55,7 +58,9 @@ type Knowledge struct {
 	HasUndecidedExecution bool
 }
 
-func (k Knowledge) getVersion() int { return len(k.Causes) + len(k.Executions) + len(k.ExploredFirst) }
+func (k Knowledge) getVersion() int {
+	return len(k.Causes) + len(k.Executions) + len(k.Findings) + len(k.ExploredFirst)
+}
 
 // Outcome is the result of an Item.
 type Outcome struct {
@@ -65,6 +70,7 @@ type Outcome struct {
 	// Knowledge is nil unless the class has a failure. It then extends the knowledge whose version was BaseVersion.
 	Knowledge   *Knowledge
 	BaseVersion int
+	report.ContractSummary
 	// Items are the rest of the evaluation.
 	Items []Item
 	// Limits describe what was not evaluated, and OpenFailures what was neither confirmed nor refuted.
@@ -91,6 +97,8 @@ type Progress struct {
 	Knowledge  Knowledge
 	OpenItems  []OpenItem
 	Limits     []string
+	// Summary has the results for the report, apart from Knowledge.Findings.
+	Summary report.Summary
 
 	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
 	HasJudgedStorage, HasStorageFailure bool
@@ -128,6 +136,7 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	}
 	p.Limits = listDistinct(append(p.Limits, outcome.Limits...))
 	p.LacksGraph, p.Work = p.LacksGraph || outcome.LacksGraph, p.Work+outcome.EvaluationWork
+	p.Summary.Merge(report.Summary{ContractSummary: outcome.ContractSummary})
 	p.RefutationCount += outcome.RefutationCount
 	return true
 }
@@ -185,6 +194,7 @@ func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
 	entries := []trace.ScheduleCoverage{
 		{Kind: trace.ScheduleClasses, Text: "classes of schedules that were evaluated", Count: p.ClassCount},
 	}
+	entries = append(entries, p.encodeSummary()...)
 	if p.RefutationCount > 0 {
 		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
 		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
@@ -83,10 +84,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 	if e.item.IsSecondCrash {
 		findings, err := e.selector.oracle.SearchSecondCrashes(g, program)
 		for _, found := range findings {
-			assertion := confirm.GetAssertion(
-				task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message},
-			)
-			assertion.IsSecondCrash = true
+			assertion := getAssertion(found)
 			// Only the first excludes crashes. The second retains an execution for each finding of the assertion.
 			for _, name := range []string{"", found.CauseID} {
 				if cause := (confirm.Cause{Assertion: assertion, Pending: confirm.CallSite{Name: name}}); !slices.Contains(
@@ -97,6 +95,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 				}
 			}
 		}
+		e.addFindings(findings)
 		e.EvaluationWork += secondCrashFactor * MeasureRecording(recorded)
 		return true, err
 	}
@@ -116,8 +115,11 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 	}
 	exploredStepCount := table.GetSolverStepCount()
 	suspects, limits := confirm.GroupLeaves(table, result.Leaves)
-	known.Causes = append(known.Causes, confirm.FindCauses(table, suspects, known.Causes)...)
+	causes := confirm.FindCauses(table, suspects, known.Causes)
 	e.EvaluationWork += result.Work + solverStepWork*(table.GetSolverStepCount()-exploredStepCount)
+	if known.Causes = append(known.Causes, causes...); len(causes) > 0 && !e.selector.isFixTrial() {
+		e.addFindings(explain.FindCauses(table, result))
+	}
 	return err == nil && len(limits) == 0, nil
 }
 

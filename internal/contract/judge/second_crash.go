@@ -42,7 +42,7 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	}
 	suspects := e.addResult(pairs.Graph, pairs.Result)
 	for index := range suspects {
-		suspects[index].IsSecondCrash, suspects[index].ListRestartChanges = true, pairs.ListRestartChanges
+		suspects[index].IsSecondCrash, suspects[index].Pairs = true, pairs
 	}
 	e.addSamples(pairs, suspects)
 	return e.resolveSuspects(pairs.Graph, suspects)

@@ -183,14 +183,13 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 	return candidate
 }
 
-// FindFirstCrash returns the first crash of a pair in failing, or nil. It prefers a pair whose second crash is a kill.
-func (e *Evaluation) FindFirstCrash(failing guard.Guard) persistence.Set {
-	for _, preferred := range []guard.Guard{e.Table.And(e.listLosslessGuards()...), guard.True} {
-		if pair, answer := e.findPair(failing, preferred); answer == guard.Satisfiable {
-			return e.getFirstCrash(pair)
-		}
+// FindFirstCrash returns the first crash of a pair in failing. It prefers a pair whose second crash is a kill.
+func (e *Evaluation) FindFirstCrash(failing guard.Guard) (persistence.Set, guard.Answer) {
+	pair, answer := e.findPair(failing, e.Table.And(e.listLosslessGuards()...))
+	if answer != guard.Satisfiable {
+		pair, answer = e.findPair(failing)
 	}
-	return nil
+	return e.getFirstCrash(pair), answer
 }
 
 // ListAuditedCrashes returns at most limit first crashes that pass alone. Together they make restart change files at

@@ -24,6 +24,7 @@ type lossKey struct {
 type loss struct {
 	change *changelog.Change
 	node   persistence.Node
+	isTail bool
 }
 
 // crash implements changelog.Crash.
@@ -72,7 +73,7 @@ func (c *crash) TestLoss(lost *changelog.Change, part int64) task.Condition {
 	if c.isExhausted() {
 		return task.Never
 	}
-	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses + index)})
+	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses + index), part < 0})
 	return task.Condition(c.table.NewLiteral(c.getLossNode(c.reserved.losses + index)))
 }
 

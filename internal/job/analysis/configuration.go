@@ -75,6 +75,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 	} else {
 		summary.AddCoverage(finding.ListScheduleCoverage(recorded.Execution)...)
 	}
+	summary.Merge(finding.DecodeContractSummary(recorded.Execution))
 	for _, server := range recorded.Servers {
 		configuration.Models[server.Name] = server.Model
 		if recorded.IsVersion1 && persistence.ExposesStaleData(server.Model) {

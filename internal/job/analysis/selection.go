@@ -91,6 +91,7 @@ func executeSelectionUnit(
 	}
 	result.Summary.AddCoverage(finding.ListScheduleCoverage(selected.FirstExecution)...)
 	result.Summary.DeferredError = selected.FirstError // Its recording on server processes normally reports it.
+	result.Summary.Merge(finding.DecodeContractSummary(selected.FirstExecution))
 	if selected.ExecutionCount == 1 {
 		return result, nil
 	}

@@ -153,7 +153,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	}
 	if second.scenario.IsScriptRestart {
 		damage := report.Summary{Findings: s.result.Damage}
-		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files}}})
+		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files, Assumptions: s.getRestartRules().ListMissing(found.Assumptions)}}})
 		s.result.Damage = damage.Findings
 	}
 	if s.hasFinding(found.ID) {

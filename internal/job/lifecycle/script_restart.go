@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -52,7 +53,9 @@ func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) 
 	}
 	s.err = err
 	s.searchScriptRestart(guard.Exported{})
-	findings := s.result.Findings
+	summary := report.Summary{}
+	summary.Merge(report.Summary{Findings: slices.Concat(s.result.Findings, s.result.Damage)})
+	findings := summary.Findings
 	for _, failure := range s.secondFailures {
 		if len(s.result.Findings) > 0 {
 			findings = append(findings, report.Finding{Layer: string(failure.Layer), Damage: failure.Damage, Message: failure.Message})
@@ -137,6 +140,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	view := s.selectRanks(scenario, ranks)
 	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
 		s.addDamagedFiles(view, evaluation)
+		s.completeAssumptions(view, evaluation)
 		return
 	}
 	audited := evaluation.ListAuditedCrashes(auditedCrashLimit)
@@ -195,10 +199,41 @@ func (s *search) addDamagedFiles(scenario *scenarioView, evaluation *secondcrash
 			return
 		}
 		stepCount := evaluation.Table.GetSolverStepCount()
-		if crash := evaluation.FindFirstCrash(leaf.Guard); crash != nil {
+		if crash, answer := evaluation.FindFirstCrash(leaf.Guard); answer == guard.Satisfiable {
 			s.restartAfter(crash, scenario)
 		}
 		s.explorationCost += (evaluation.Table.GetSolverStepCount() - stepCount) / solverStepsPerCost
+	}
+}
+
+// getRestartRules returns the assumptions of the second crashes that have failed on real servers.
+func (s *search) getRestartRules() assumption.Rules {
+	var texts []string
+	for _, found := range s.result.Damage {
+		texts = append(texts, found.Assumptions...)
+	}
+	return assumption.NewRules(texts...)
+}
+
+// completeAssumptions reproduces the failing pairs that the assumptions leave, for as long as that adds some.
+// The contract graph decides about the rest. Without one, no rule accepts the findings.
+func (s *search) completeAssumptions(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
+	failing, isTried, costLimit := guard.False, map[string]bool{}, s.explorationCost+damagedFilesCost
+	for _, leaf := range evaluation.Leaves {
+		if leaf.Failure != nil {
+			failing = evaluation.Table.Or(failing, leaf.Guard)
+		}
+	}
+	for len(s.result.Damage) > 0 {
+		crash, answer := evaluation.FindFirstCrash(evaluation.Table.And(failing, evaluation.TestAssumptions(s.getRestartRules())))
+		if answer != guard.Satisfiable || isTried[fmt.Sprint(crash)] || s.explorationCost > costLimit {
+			if answer != guard.Unsatisfiable && s.features != nil && !s.graph.Trace.Execution.HasContractVerdict() {
+				s.result.Damage[0].Assumptions = []string{assumption.None}
+			}
+			return
+		}
+		isTried[fmt.Sprint(crash)] = true
+		s.searchPlacements(crash, scenario)
 	}
 }
 

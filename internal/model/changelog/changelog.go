@@ -24,6 +24,9 @@ type Entry struct {
 	Name            string
 }
 
+// Call describes a call of restart. Path is the destination of a rename. Offset is empty unless a write has a constant one.
+type Call struct{ Name, Path, Offset string }
+
 // Change is one effect of a call of restart. In each first crash, the changes whose Selector holds are in program order.
 type Change struct {
 	Kind Kind
@@ -31,6 +34,7 @@ type Change struct {
 	Selector task.Condition
 	// CallIndex is equal for the changes of one call. In each first crash, it increases from call to call.
 	CallIndex int
+	Call      Call
 	// Site is the call stack.
 	Site string
 	// Object is the file of Size and Data, the argument of Sync, and the node that Name removes or replaces.

@@ -24,8 +24,20 @@ type Operation struct {
 	// Process is the rank of the call, or else the process of the event.
 	Process int32
 	side    side
-	// offset is that of a write, as in assumption.Operation.
-	offset string
+	// offset and ordinal are those of a change, as in assumption.Operation.
+	offset, ordinal string
+}
+
+// GetSource returns the line of the call of o.
+func (o *Operation) GetSource() string { return o.Kind.source }
+
+// GetValues returns what the patterns of a rule must match to select o, which belongs to a script.
+func (o *Operation) GetValues() assumption.Operation {
+	values := assumption.Operation{Call: o.Kind.call, Offset: o.offset, Ordinal: o.ordinal, Phase: o.Kind.phase}
+	if o.side.event != nil {
+		values.Path = cmp.Or(o.side.getNewPath(), o.side.Path)
+	}
+	return values
 }
 
 // OperationKind is equal for the operations of one source line, in all ranks and steps.
@@ -64,7 +76,11 @@ func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 			passedCounts[call.Rank]++
 		}
 	}
-	byCall, writtenEnds := map[*trace.Call]*Operation{}, map[string]int64{}
+	type sequence struct {
+		values  assumption.Operation
+		process int32
+	}
+	byCall, writtenEnds, counts := map[*trace.Call]*Operation{}, map[string]int64{}, map[sequence]int{}
 	for event := range int32(len(t.Events)) {
 		first, end := g.GetPersistNodes(event)
 		if first == end {
@@ -76,6 +92,9 @@ func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 			o = x.newOperation(event, true)
 			byCall[call], x.orderedChanges = o, append(x.orderedChanges, o)
 			x.assignOffset(o, writtenEnds)
+			key := sequence{o.GetValues(), o.Process}
+			counts[key]++
+			o.ordinal = strconv.Itoa(counts[key])
 		}
 		for x.changes[event] = o; first < end; first++ {
 			o.Nodes = append(o.Nodes, first)
@@ -89,6 +108,9 @@ func (x *OperationIndex) newOperation(event int32, isChange bool) *Operation {
 	o := &Operation{side: s, Process: s.event.Process, Kind: OperationKind{call: s.Call}}
 	if s.call != nil {
 		o.Process, o.Kind.source = s.call.Rank, s.Source
+		if isChange && x.graph.Trace.HasMarkerServers { // A marker server does not reply.
+			o.side.Event = s.call.Begin
+		}
 	}
 	switch {
 	case isChange && x.layer == task.Filesystem:

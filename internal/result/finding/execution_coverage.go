@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"encoding/json"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -23,13 +24,28 @@ func ListScheduleCoverage(execution trace.Execution) (entries []report.CoverageE
 		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
 	}
 	for _, entry := range execution.Coverage {
-		entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
+		if entry.Kind != trace.ContractSummary {
+			entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
+		}
 	}
 	if messages := execution.Errors; len(messages) > 0 {
 		const text = "other schedules or placements have no verdict"
 		entries = append(entries, report.CoverageEntry{Kind: scheduleErrors, Text: text, Items: slices.Sorted(slices.Values(messages))})
 	}
 	return entries
+}
+
+// DecodeContractSummary returns the trace.ContractSummary of execution, or an empty one.
+func DecodeContractSummary(execution trace.Execution) (summary report.Summary) {
+	for _, entry := range execution.Coverage {
+		if entry.Kind != trace.ContractSummary {
+			continue
+		}
+		if err := json.Unmarshal([]byte(entry.Text), &summary.ContractSummary); err != nil {
+			return report.Summary{DeferredError: "the trace has an invalid summary of its contract graphs: " + err.Error()}
+		}
+	}
+	return summary
 }
 
 const (

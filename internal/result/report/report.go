@@ -36,6 +36,7 @@ type Summary struct {
 	States States `json:"states"`
 	// Findings is sorted by ID.
 	Findings Findings `json:"findings"`
+	ContractSummary
 	// Unexplorable is sorted by reason and source.
 	Unexplorable  []Unexplorable `json:"unexplorable,omitempty"`
 	Configuration Configuration  `json:"configuration"`
@@ -74,7 +75,7 @@ type Finding struct {
 	Files          []string   `json:"files"`
 	CrashedServers []string   `json:"crashed_servers"`
 	Orderings      []Ordering `json:"orderings"`
-	// Assumptions is sorted, and merges to the union. With all their edges, no crash of a recorded execution has the
+	// Assumptions is sorted, and merges to the union. With all their edges, no crash of a covered schedule has the
 	// finding. It is empty in the reports of engine version 5 and earlier.
 	Assumptions []string `json:"assumptions,omitempty"`
 	// Damage and Message are the oracle's description of the witness's failure.

@@ -8,10 +8,11 @@ import (
 
 // GetVerdict returns the verdict of a job under the accepted risks, which can change only report.VerdictFailed.
 func (r Risks) GetVerdict(jobReport report.Report) report.Verdict {
+	isUnaccepted := func(c report.Contribution) bool { return !r.unexpired.ImpliesAll(c.Assumptions) }
 	switch verdict := jobReport.GetVerdict(); {
 	case verdict != report.VerdictFailed || len(jobReport.Findings) == 0 || r.HasUnacceptedFinding(jobReport):
 		return verdict
-	case !jobReport.IsFullyEvaluated():
+	case !jobReport.IsFullyEvaluated() || slices.ContainsFunc(jobReport.Contributions, isUnaccepted):
 		return report.VerdictUnknown
 	}
 	return report.VerdictAccepted

@@ -156,12 +156,14 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 	var forkFrom func(index int, arguments []value) value
 	forkFrom = func(index int, arguments []value) value {
 		if index == method.stockCount {
+			e.logCall(name, arguments[:index])
 			return method.call(e, arguments)
 		}
 		return e.forkOnArgument(arguments[index], func(stock value) value { return forkFrom(index+1, replaceOperand(arguments, index, stock)) })
 	}
 	e.callIndex++
 	if name == "write" {
+		e.logCall(name, arguments[:1])
 		arguments[1] = e.mergeEqualOffsets(arguments[1])
 		if result := e.callAppend(arguments); result != nil {
 			return result

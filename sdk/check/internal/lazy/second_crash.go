@@ -1,6 +1,9 @@
 package lazy
 
 import (
+	"go.starlark.net/starlark"
+	"strconv"
+
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -10,6 +13,8 @@ import (
 
 // changeLog holds the changes and syncs of the restart that a second crash interrupts.
 type changeLog struct {
+	// call is the one in progress.
+	call    changelog.Call
 	changes []*changelog.Change
 	// files lists the keys of edits in the order of their first change.
 	files []fsview.Node
@@ -51,11 +56,26 @@ func (e *evaluator) describeCallStack() string {
 	return description
 }
 
+// logCall describes the call whose changes follow. arguments are its stock ones.
+func (e *evaluator) logCall(name string, arguments []value) {
+	if log := e.restart.log; log != nil && len(arguments) > 0 {
+		log.call = changelog.Call{Name: name}
+		if handle, isHandle := arguments[0].(*fileHandle); isHandle {
+			log.call.Path = handle.path
+		} else if name == "rename" {
+			arguments = arguments[1:]
+		}
+		if path, isPath := arguments[0].(starlark.String); isPath {
+			log.call.Path = string(path)
+		}
+	}
+}
+
 // logChange adds a change in the flow, if a second crash will follow.
 func (e *evaluator) logChange(change changelog.Change) *changelog.Change {
 	if log := e.restart.log; log != nil {
 		change.Selector, change.CallIndex, change.Site = e.And(e.getSelector(), change.Selector), e.callIndex, e.describeCallStack()
-		log.changes = append(log.changes, &change)
+		change.Call, log.changes = log.call, append(log.changes, &change)
 	}
 	return &change
 }
@@ -94,6 +114,9 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 	log := e.restart.log
 	if log.edits[file] == nil {
 		log.files = append(log.files, file)
+	}
+	if log.call.Offset = ""; !changed.isTruncate && changed.start.minimum == changed.start.maximum {
+		log.call.Offset = strconv.FormatInt(changed.start.minimum, 10)
 	}
 	logged, length := loggedEdit{edit: changed, snapshot: snapshot, oldLength: oldLength}, oldLength
 	addSize := func(next number) {

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A rule for the write of restart at offset 0 also accepts the loss of the write at offset 4096 after another first crash.
-# known-bug
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"

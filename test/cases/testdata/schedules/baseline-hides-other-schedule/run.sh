@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A new race loses /d/part.2 in another schedule. Files omits it, and a baseline without that loss marks the finding as known.
-# known-bug
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"

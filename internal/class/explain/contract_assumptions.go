@@ -1,0 +1,88 @@
+package explain
+
+import (
+	"maps"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Tail describes a node of a contract graph that is a part of the change Extension, but can be lost only after Begin.
+type Tail struct{ Extension, Begin persistence.Node }
+
+// Proof is what excludes some failures, beyond the rules that were given.
+type Proof struct {
+	// Assumptions is assumption.None if no edges were found.
+	Assumptions []string
+	// Failures are those that the given rules leave, and Sources the lines of the calls in Assumptions.
+	Failures []task.Failure
+	Sources  []string
+}
+
+// CompleteAssumptions adds the edges of rules to the contract graph of table, and finds further ones until no crash
+// outside refuted reaches leaves. Those are failures of one layer.
+func CompleteAssumptions(
+	table *guard.Table, tails map[persistence.Node]Tail, leaves []explore.Leaf, refuted guard.Guard, rules assumption.Rules,
+) (proof Proof) {
+	s := newExplainer(table, nil).newEdgeSearch(leaves[0].Failure.Layer)
+	s.tails = tails
+	var reached []task.Failure
+	for _, leaf := range leaves {
+		class := table.And(leaf.Guard, refuted.Not())
+		isSatisfiable := func(f guard.Guard) bool {
+			return s.solver.Solve(f, max(1, s.getRemainingWork()), nil) != guard.Unsatisfiable
+		}
+		hasFile := func(other task.Failure) bool { return other.File == leaf.Failure.File }
+		if !slices.ContainsFunc(reached, hasFile) && isSatisfiable(class) {
+			reached = append(reached, *leaf.Failure)
+		}
+		if violations := s.testViolation(leaf.Guard, rules); isSatisfiable(table.And(class, violations.Not())) {
+			if !s.excludeClass(leaf.Guard, table.Or(refuted, violations)) {
+				return Proof{Assumptions: []string{assumption.None}}
+			}
+			proof.Failures = append(proof.Failures, *leaf.Failure)
+		}
+	}
+	for _, edge := range s.edges {
+		proof.Sources = append(proof.Sources, edge.Required.GetSource())
+	}
+	proof.Assumptions = rules.ListMissing(s.DescribeEdges(s.edges, reached))
+	return proof
+}
+
+// testViolation returns the crashes that violate an edge of rules between the literals of class.
+func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) guard.Guard {
+	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
+	all := maps.Clone(absent)
+	maps.Copy(all, present)
+	operations := slices.SortedFunc(maps.Keys(all), func(a, b *finding.Operation) int {
+		return slices.Compare(a.Nodes, b.Nodes)
+	})
+	var values []assumption.Operation
+	for _, operation := range operations {
+		values = append(values, operation.GetValues())
+	}
+	var violations []guard.Guard
+	for _, selected := range rules.SelectOperations(values, false) {
+		for _, requiredIndex := range selected.Required {
+			required, hasTrigger, triggers := operations[requiredIndex], map[int32]bool{}, []guard.Guard(nil)
+			for _, index := range slices.Backward(selected.Triggers) {
+				trigger := operations[index]
+				if s.GetRelation(finding.Edge{Required: required, Trigger: trigger}) != selected.Relation || hasTrigger[trigger.Process] {
+					continue
+				}
+				hasTrigger[trigger.Process] = selected.Relation == assumption.AtomicWith
+				if triggers = append(triggers, s.listLiterals(present[trigger])...); len(trigger.Nodes) == 0 {
+					triggers = append(triggers, guard.True)
+				}
+			}
+			violations = append(violations, s.table.And(s.table.Or(triggers...), s.testComplete(absent[required]).Not()))
+		}
+	}
+	return s.table.Or(violations...)
+}

@@ -1,0 +1,86 @@
+package judge
+
+import (
+	"encoding/json"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// A cause covers every call at its lines, whereas an accepted risk names paths and offsets. So the assumptions of the
+// recorded executions are completed until they exclude the failures of all classes. See journal/ordering-assumptions.md.
+
+func getAssertion(found report.Finding) confirm.Assertion {
+	assertion := confirm.GetAssertion(task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message})
+	assertion.IsSecondCrash = found.Crash == nil || found.Crash.Restart != nil
+	return assertion
+}
+
+// ListAssumptions implements confirm.Servers.
+func (e *evaluation) ListAssumptions() (texts []string) {
+	for _, found := range e.getKnowledge().Findings {
+		texts = append(texts, found.Assumptions...)
+	}
+	return texts
+}
+
+// addFindings adds those findings of a recorded execution that have a new ID or need a new assumption.
+func (e *evaluation) addFindings(findings []report.Finding) {
+	known := e.getKnowledge()
+	for _, found := range findings {
+		isCovering := func(other report.Finding) bool {
+			return other.ID == found.ID && (slices.Contains(other.Assumptions, assumption.None) ||
+				assumption.NewRules(e.ListAssumptions()...).ImpliesAll(found.Assumptions))
+		}
+		if found.Crash != nil && !slices.ContainsFunc(known.Findings, isCovering) {
+			known.Findings = append(known.Findings, found)
+		}
+	}
+}
+
+// completeAssumptions adds the contribution without which the assumptions would leave a failure of suspect.
+func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) error {
+	if texts := e.ListAssumptions(); len(texts) == 0 || e.selector.isFixTrial() || slices.Contains(texts, assumption.None) {
+		return nil // The job has no finding of the program, or no rules accept it.
+	}
+	proof, err := confirmer.CompleteAssumptions(suspect)
+	if len(proof.Assumptions) == 0 {
+		return err
+	}
+	countMatches := func(found report.Finding) (count int) {
+		if slices.ContainsFunc(found.Orderings, func(o report.Ordering) bool { return slices.Contains(proof.Sources, o.First.Source) }) {
+			count += 2
+		}
+		if getAssertion(found) == suspect.Assertion {
+			count++
+		}
+		return count
+	}
+	nearest := slices.MaxFunc(e.getKnowledge().Findings, func(a, b report.Finding) int { return countMatches(a) - countMatches(b) })
+	added := report.Contribution{FindingID: nearest.ID, Assumptions: proof.Assumptions}
+	for _, failure := range proof.Failures {
+		if failure.File != "" && nearest.Comparison == nil { // After a restart, the check may reject an intact file.
+			added.Files = append(added.Files, failure.File)
+		}
+	}
+	e.Contributions = append(e.Contributions, added)
+	return err
+}
+
+// encodeSummary returns the trace.ContractSummary, unless it is empty. It repeats the assumptions of the recorded
+// executions, because the proof rests on them and the job may derive others.
+func (p *Progress) encodeSummary() []trace.ScheduleCoverage {
+	summary, recorded := p.Summary, report.Summary{}
+	for _, found := range p.Knowledge.Findings {
+		recorded.Contributions = append(recorded.Contributions, report.Contribution{FindingID: found.ID, Assumptions: found.Assumptions})
+	}
+	if summary.Merge(recorded); len(summary.Contributions) == 0 {
+		return nil
+	}
+	encoded, _ := json.Marshal(summary.ContractSummary) // It holds only strings.
+	return []trace.ScheduleCoverage{{Kind: trace.ContractSummary, Text: string(encoded)}}
+}
