@@ -15,6 +15,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 func newRecordCommand() *cobra.Command {
@@ -34,7 +35,7 @@ func newRecordCommand() *cobra.Command {
 			if err := inputs.validateFlags(); err != nil {
 				return err
 			}
-			if command.Flags().Changed("output") || command.Flags().Changed("ranks") {
+			if command.Flags().Changed("output") || command.Flags().Changed("ranks") || program.faults != "" {
 				return recordProgram(command, inputs, program, arguments)
 			}
 			return recordWorkloads(command, inputs, arguments, outputDirectory)
@@ -47,6 +48,7 @@ func newRecordCommand() *cobra.Command {
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "write the traces to `DIR`")
 	command.Flags().StringVarP(&program.outputPath, "output", "o", "", "write the trace of PROGRAM to `FILE`, which must end in .trace")
 	command.Flags().IntVar(&program.rankCount, "ranks", 0, "run `N` processes of PROGRAM (default: the script's ranks, or 1)")
+	command.Flags().StringVar(&program.faults, "faults", "", faultsUsage+"; for a PROGRAM, as check and submit do for a script")
 	command.MarkFlagsMutuallyExclusive("output", "output-directory")
 	command.MarkFlagsMutuallyExclusive("output", "seeds")
 	return command
@@ -55,6 +57,7 @@ func newRecordCommand() *cobra.Command {
 type programFlags struct {
 	outputPath  string
 	rankCount   int
+	faults      string
 	sandbox     sandboxFlags
 	environment []string
 }
@@ -102,6 +105,11 @@ func recordProgram(command *cobra.Command, inputs inputFlags, program programFla
 	targetArguments := slices.Insert(slices.Clone(arguments), dashIndex, "--")
 	if command.Flags().Changed("ranks") {
 		targetArguments = append([]string{"--ranks", strconv.Itoa(program.rankCount)}, targetArguments...)
+	}
+	if _, err := recorder.ParseKinds(program.faults); err != nil {
+		return fmt.Errorf("--faults: %w", err)
+	} else if program.faults != "" {
+		targetArguments = append([]string{"--faults", program.faults}, targetArguments...)
 	}
 	recorder := target.NewRecordCommand(command.Context(), inputs.disks, inputs.seed, program.outputPath, targetArguments...)
 	recorder.Stdout, recorder.Stderr = command.OutOrStdout(), command.ErrOrStderr()

@@ -55,7 +55,7 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	}
 	job.startServers = startServers
 	if search := faults.GetSearch(ctx); search != nil {
-		return nil, searchFaults(ctx, job, search)
+		return nil, searchFaults(ctx, job, nil, search)
 	}
 	job.applyStage(ctx, limit)
 	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
@@ -69,7 +69,9 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	job.sizeLimit = 0
 	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}}
 	err = set.addExecutions(ctx, limit)
-	set.addUnrecordedSchedules()
+	if set.addUnrecordedSchedules(); err == nil {
+		err = set.addFaultExecutions(ctx)
+	}
 	return set.executions, err
 }
 
@@ -255,7 +257,7 @@ func (s *executionSet) retainExecution(recorded *Trace) {
 		s.addError(fmt.Sprintf(format, trace.MaxExecutionCount))
 		return
 	}
-	recorded.Execution.Index, s.executions = len(s.executions), append(s.executions, recorded)
+	s.appendExecution(recorded)
 }
 
 // recordPlan returns no trace after an error, including one that it only notes.

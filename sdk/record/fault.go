@@ -40,8 +40,8 @@ type faultInjector struct {
 	exchangeLimit int
 }
 
-// searchFaults calls search with a function that records job in this process.
-func searchFaults(ctx context.Context, job Job, search faults.SearchFunction) error {
+// searchFaults calls search with a function that records job in this process. payloads is nil unless the job has run before.
+func searchFaults(ctx context.Context, job Job, payloads payloadPool, search faults.SearchFunction) error {
 	if job.StartRestartableServers != nil {
 		job.startServers = job.StartRestartableServers
 	}
@@ -51,10 +51,10 @@ func searchFaults(ctx context.Context, job Job, search faults.SearchFunction) er
 		if err != nil {
 			return nil, err
 		}
-		r := newRecorder(endpoints, job, plan{}, nil)
+		r := newRecorder(endpoints, job, plan{}, payloads)
 		r.fault = &faultInjector{Fault: fault, exchangeLimit: exchangeLimit}
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
-		r.isFurtherExecution = fault.Kind != ""
+		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {
 			return nil, err
 		}
@@ -62,7 +62,8 @@ func searchFaults(ctx context.Context, job Job, search faults.SearchFunction) er
 			exchangeLimit = exchangeLimitFactor*r.profile.exchangeCount + exchangeLimitMargin
 		}
 		r.removeFailedCalls()
-		r.trace.Workload, r.fault.execution.Trace = job.Workload, &r.trace
+		r.trace.Workload = job.Workload
+		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.
 		return &r.fault.execution, nil
 	})
 }

@@ -73,7 +73,9 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	if _, isTraced := rank.(*tracedRank); isTraced { // The last value of a variable counts.
 		command.Env = slices.Insert(command.Env, 0, invocation.DeclarationVariable+"={}")
 	}
-	command.Stdout, command.Stderr = output, output
+	if !IsFurtherExecution(rank) {
+		command.Stdout, command.Stderr = output, output
+	}
 	command.ExtraFiles = []*os.File{childSocket}
 	if err := errors.Join(command.Start(), childSocket.Close()); err != nil {
 		return err

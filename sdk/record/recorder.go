@@ -48,6 +48,8 @@ type Job struct {
 	DescribeRequest func(request wire.Request, response []byte) Footprint
 	// RestartPlacement applies to RecordRestart.
 	RestartPlacement RestartPlacement
+	// Faults, a value of --faults, makes RecordExecutions store an execution per fault. A script needs none: its jobs record them.
+	Faults string
 	// StartRestartableServers, if not nil, returns new servers for the executions with faults, in place of the usual ones.
 	StartRestartableServers func() ([]Endpoint, error)
 	// RunNextJob, if not nil, follows the ranks of each execution with a fault, as a new client of the running servers.

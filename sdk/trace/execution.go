@@ -2,8 +2,9 @@ package trace
 
 import "slices"
 
-// MaxExecutionCount limits the executions in one trace file.
-const MaxExecutionCount = 256
+// MaxExecutionCount limits the schedules and placements in one trace file, and MaxStoredExecutionCount those together
+// with the executions that have a fault.
+const MaxExecutionCount, MaxStoredExecutionCount = 256, 8192
 
 // Execution identifies a trace among the executions of one workload.
 type Execution struct {
@@ -35,6 +36,10 @@ const TestedSchedules = "in the tested schedules"
 
 // RedundantExecutions is the ScheduleCoverage.Kind that counts the executions which the recorder has omitted.
 const RedundantExecutions = "redundant_executions"
+
+// FaultFreeExecutions is the ScheduleCoverage.Kind that counts the executions of a file before those with a fault. The last
+// of them is the baseline of the faults.
+const FaultFreeExecutions = "fault_free_executions"
 
 // SelectionLimit is the ScheduleCoverage.Kind which says that a higher Workload.RunBudget may remove some Execution.Errors.
 const SelectionLimit = "selection_limit"

@@ -88,7 +88,7 @@ func getArtifactHash(summary report.Summary, name string, execution int) (hash d
 // ListBlobs returns the blobs that a listing reads, apart from the target.
 func ListBlobs(spec job.Spec, summary report.Summary) ([]digest.Hash, error) {
 	hashes := []digest.Hash{spec.Trace}
-	for execution := range trace.MaxExecutionCount {
+	for execution := range trace.MaxStoredExecutionCount {
 		for _, name := range []string{tally.ClassesArtifact, explicit.SecondCrashesArtifact} {
 			hash, err := getArtifactHash(summary, name, execution)
 			if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/count/tally"
@@ -80,6 +79,7 @@ func listHandlers() []job.Handler {
 		trialUnitKind.NewHandler(executeTrialUnit),
 		suiteKind.NewHandler(executeSuiteUnit),
 		faultKind.NewHandler(executeFaultUnit),
+		storedFaultKind.NewHandler(executeStoredFaults),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}
@@ -109,7 +109,11 @@ func dispatchUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment
 		return job.Result{}, errNeedsOwnUnit
 	}
 	if header.ExecutionCount > 1 {
-		return job.Result{Children: listExecutionUnits(digest.Hash{}, header.ExecutionCount)}, nil
+		units, err := listStoredUnits(tracePath, header.ExecutionCount)
+		if err != nil {
+			return describeInputError(err)
+		}
+		return job.Result{Children: units}, nil
 	}
 	spec.Options.Engine = engine
 	return executeRootUnit(ctx, spec, tracePath, environment)

@@ -118,7 +118,7 @@ func (a executionArguments) wrapResult(result job.Result) job.Result {
 		}
 	}
 	result = result.WrapUnits(a.wrapUnit)
-	result.Group = a.Index // A job of ledger version 2 has a final join for each execution.
+	result.Group = min(a.Index, groupingGroup-1) // A job of ledger version 2 has a final join for each execution.
 	artifacts := map[string]string{}
 	for name, hash := range result.Summary.Artifacts {
 		artifacts[job.GetArtifactName(name, a.Index)] = hash

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -49,8 +50,17 @@ const defaultSuiteFaults = "none"
 
 // addFaultUnit starts the faults of a job that is no suite, in the last root unit, which has the given result.
 func addFaultUnit(spec job.Spec, result *job.Result) {
-	isRoot := func(unit job.Unit) bool { return len(unit.Payload) == 0 }
-	if kinds, _ := listFaultKinds(spec); len(kinds) == 0 || spec.Options.Suite != "" || result.Error != "" || slices.ContainsFunc(result.Children, isRoot) {
+	continuesRoot := func(unit job.Unit) bool {
+		_, err := storedFaultKind.DecodeArguments(unit)
+		return len(unit.Payload) == 0 || err == nil
+	}
+	if result.Error != "" || slices.ContainsFunc(result.Children, continuesRoot) {
+		return
+	}
+	if kinds, _ := listFaultKinds(spec); len(kinds) == 0 {
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: recorder.Coverage, Text: "no server, disk call or rank fails before the crash"})
+		return
+	} else if spec.Options.Suite != "" {
 		return
 	}
 	if recorded := result.Summary.Recording; recorded != nil {
@@ -77,7 +87,7 @@ func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 	if err != nil {
 		return result, err
 	}
-	if request.Workload.Main == "" || spec.HasChecker || spec.Target.IsZero() {
+	if request.Workload.Main == "" {
 		return job.Result{Error: `--faults needs a script; pass it to "crashcut record" for a Go program`}, nil
 	}
 	u := &suiteUnit{ctx: ctx, spec: spec, environment: environment}
@@ -116,7 +126,7 @@ func (a faultArguments) buildRequest(
 		return workload, request, err
 	}
 	source, err := trace.ReadFileWithoutData(tracePath)
-	if err == nil {
+	if err == nil && script.IsRecordingOfRun(source) {
 		request.Workload, request.Servers = source.Workload, source.Servers
 	}
 	return workload, request, err

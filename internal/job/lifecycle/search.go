@@ -119,7 +119,7 @@ func measureInitialSize(t *trace.Trace) int64 {
 
 func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	if len(s.program.Scenarios) == 0 {
-		if s.graph.Trace.Target != "" {
+		if s.graph.Trace.Target != "" && s.graph.Trace.FindFault() < 0 {
 			s.addCoverage("second crashes were not searched, because the target declares no scenario", 0, "")
 		}
 		return

@@ -169,8 +169,8 @@ func openContainer(file io.ReaderAt, fileSize int64) (*container, error) {
 	c := &container{file: file, mappedOffset: getMappedOffset(size)}
 	c.header = Header{IsVersion1: version == 1, IsVersion2: version == 2, ExecutionCount: 1}
 	codeHeader(r, &c.header)
-	if count := c.header.ExecutionCount; count < 1 || count > MaxExecutionCount {
-		r.setError(fmt.Errorf("%d executions, expected 1 to %d", count, MaxExecutionCount))
+	if count := c.header.ExecutionCount; count < 1 || count > MaxStoredExecutionCount {
+		r.setError(fmt.Errorf("%d executions, expected 1 to %d", count, MaxStoredExecutionCount))
 		return nil, r.getError()
 	}
 	c.executions = make([]storedExecution, c.header.ExecutionCount)

@@ -47,6 +47,9 @@ const (
 	DefaultModel      = trace.DefaultModel
 )
 
+// MaxStoredExecutionCount is that of package sdk/trace.
+const MaxStoredExecutionCount = trace.MaxStoredExecutionCount
+
 // BuildOrder is that of package sdk/trace.
 func BuildOrder(t *Trace) (*Order, error) { return trace.BuildOrder(t) }
 

@@ -11,7 +11,8 @@ import (
 // HasScheduleDependentID reports whether the ID of found names a consequence of its cause. That of an
 // application's finding names only the call at fault, and that from AttributeToSite only a function.
 func HasScheduleDependentID(found report.Finding) bool {
-	return found.Crash != nil && found.Layer != string(task.Application) && found.GetCauseID() != getSiteIDFromTitle(found)
+	return found.Crash != nil && found.Fault == "" && found.Layer != string(task.Application) &&
+		found.GetCauseID() != getSiteIDFromTitle(found)
 }
 
 func getSiteIDFromTitle(found report.Finding) string {
