@@ -63,11 +63,14 @@ func (m *mirror) startServer(server int, local disk.Disk, host wire.Host) (wire.
 		if kind, err := local.GetKind(name); err != nil || server == 1 && !isCopy {
 			m.noteError(err)
 			return []byte("skipped"), nil
+		} else if kind == disk.File && name == "/1" {
+			m.noteError(local.Unlink(name))
+			return []byte("removed"), nil
 		} else if kind == disk.File {
 			m.noteError(errors.Join(local.Link(name, name+".old"), local.Rename(name, name+".new"), local.Truncate(name+".new", 10)))
 			return []byte("moved"), nil
 		}
-		m.noteError(errors.Join(local.Create(name), local.WriteAt(name, []byte(strings.Repeat(name, 100)), 4000)))
+		m.noteError(errors.Join(local.Create(name), local.WriteAt(name, []byte(strings.Repeat(name, 100)), int64(4000*server))))
 		if server == 0 {
 			_, err := host.Exchange([]wire.Request{{Server: 1, Message: []byte(name[1:] + " copy")}})
 			m.noteError(errors.Join(err, host.SyncConcurrently(func() error { return local.Fsync(name) })))

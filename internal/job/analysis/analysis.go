@@ -80,6 +80,7 @@ func listHandlers() []job.Handler {
 		suiteKind.NewHandler(executeSuiteUnit),
 		faultKind.NewHandler(executeFaultUnit),
 		storedFaultKind.NewHandler(executeStoredFaults),
+		suiteFaultsKind.NewHandler(startSuiteFaults),
 		tally.NewHandler(),
 		explicit.NewHandler(executeExplicitUnit),
 	}

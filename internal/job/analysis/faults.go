@@ -21,6 +21,22 @@ import (
 // faultKind records and evaluates a range of the faults of one workload.
 const faultKind job.Kind[faultArguments] = "faults"
 
+// suiteFaultsKind is the join of a suite's other units, each of which has an output unless it passes. A bug that needs no
+// fault would otherwise be attributed to many.
+const suiteFaultsKind job.Kind[suiteRange] = "suite-faults"
+
+func startSuiteFaults(_ context.Context, _ job.Spec, unit job.Unit, _ job.Environment, workloads suiteRange) (result job.Result, _ error) {
+	if len(unit.Blobs) > 0 {
+		const text = "omitted until the other workloads pass"
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios, Text: text, Items: []string{"faults"}})
+		return result, nil
+	}
+	for _, part := range workloads.splitRange() {
+		result.Children = append(result.Children, faultArguments{Workloads: part}.newUnit())
+	}
+	return result, nil
+}
+
 const failedBaselineReason = "faults are searched only in a workload that passes without them"
 
 type faultArguments struct {
