@@ -29,7 +29,7 @@ func TestFailedAuditEndsASuite(t *testing.T) {
 			return job.Result{}, err
 		}
 		u := &suiteUnit{ctx: ctx, spec: spec, environment: e, client: client}
-		_, err = u.addWorkload(0, suite.Workload{}, nil, protocol.ScreenResult{Executions: []protocol.ScreenedExecution{{TracePath: tracePath}}}, nil)
+		_, err = u.addWorkload(0, suite.Workload{Name: "generated"}, nil, protocol.ScreenResult{Executions: []protocol.ScreenedExecution{{TracePath: tracePath}}}, nil)
 		return convertDisagreement(job.Result{Summary: u.summary}, err)
 	})
 	result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/inconsistent"), job.Unit{}))(t)
