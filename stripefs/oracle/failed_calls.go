@@ -46,6 +46,7 @@ func (h *history) resolveFailedCalls(rootID uint64) {
 		resolved: make([][]trace.Call, len(h.trace.Calls)), isUncertain: map[int32]bool{}, isDirectory: map[uint64]bool{rootID: true},
 	}
 	var pending []int
+	faultEvent := r.FindFault()
 	for index, call := range r.Calls {
 		name := strings.TrimPrefix(call.Name, trace.FailedPrefix)
 		if isCreation(&call) && call.FileID != 0 {
@@ -58,7 +59,12 @@ func (h *history) resolveFailedCalls(rootID uint64) {
 		if call.HasFailed() && (name == "checkpoint" || (name == "write" || name == "truncate") && call.Offset >= 0 && call.Path != "") {
 			call.Name, r.isUncertain[call.Begin] = name, true
 		}
-		r.resolved[index] = []trace.Call{call}
+		if isCreation(&call) && call.Begin < faultEvent && faultEvent < call.End { // It may have been undone, and repeated with a new ID.
+			undone := call
+			undone.FileID = anonymousID | uint64(call.Begin)
+			r.resolved[index], r.isDirectory[undone.FileID] = []trace.Call{undone}, !call.Created
+		}
+		r.resolved[index] = append(r.resolved[index], call)
 	}
 	r.findFirstUses()
 	for _, index := range pending {
@@ -179,12 +185,12 @@ func (r *callResolver) listOccupants(key nameKey, call *trace.Call) (ids []uint6
 
 // isCertain reports whether the later calls of the execution must see the effect of call. A nil resolver has no fault.
 func (r *callResolver) isCertain(call *trace.Call) bool {
-	return r == nil || call.Begin == trace.None || !r.isUncertain[call.Begin] && call.Begin > r.restartEvent
+	return r == nil || call.Begin == trace.None || !r.mayHaveFailed(call) && call.Begin > r.restartEvent
 }
 
 // mayHaveFailed reports whether call stands for one whose effect is unknown.
 func (r *callResolver) mayHaveFailed(call *trace.Call) bool {
-	return r != nil && r.isUncertain[call.Begin]
+	return r != nil && (r.isUncertain[call.Begin] || call.FileID&anonymousID != 0)
 }
 
 func (r *callResolver) buildTrace() *trace.Trace {
