@@ -6,6 +6,9 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -48,6 +51,20 @@ func (id ID) getVariable(kind int) record.Variable {
 
 func (id ID) getEntryVariable(name string) record.Variable {
 	return record.Variable{ObjectID: uint64(id), Kind: entryVariable, Name: name}
+}
+
+// setEntry adds a name for an object, which replaces the object replaced unless that is 0.
+func (b *footprintBuilder) setEntry(directory ID, name string, replaced ID) {
+	if b.changeEntry(directory, name, replaced); !b.isRefused && replaced == 0 {
+		b.AddedEntries = append(b.AddedEntries, directory.getEntryVariable(name))
+	}
+}
+
+// removeEntry is changeEntry for the removal of a name.
+func (b *footprintBuilder) removeEntry(directory ID, name string, removed ID) {
+	if b.changeEntry(directory, name, removed); !b.isRefused {
+		b.RemovedEntries = append(b.RemovedEntries, directory.getEntryVariable(name))
+	}
 }
 
 // changeEntry adds the change of a name, which removes the object removed unless that is 0.
@@ -101,17 +118,23 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 	case opList:
 		b.addAccess(record.ReadAccess, existence)
 		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
+		b.Listing = &record.Listing{Names: in.ID.getVariable(listingVariable), Entry: in.ID.getEntryVariable("")}
 	case opCreateEntry:
-		if b.changeEntry(in.ID, in.Name, 0); out.Created {
+		if b.setEntry(in.ID, in.Name, 0); out.Created {
 			b.CreatedID, b.CreatedEntry = uint64(out.Entry.ID), in.ID.getEntryVariable(in.Name)
 		}
+		if out.Errno == 0 && in.Entry.Kind == disk.Directory {
+			b.Postcondition = &record.Postcondition{Variable: in.ID.getEntryVariable(in.Name)}
+		}
 	case opRetireIntent:
-		b.changeEntry(in.ID, in.Name, 0)
-	case opRemoveEntry, opCommitMove:
-		b.changeEntry(in.ID, in.Name, out.Entry.ID)
+		b.removeEntry(in.ID, in.Name, 0)
+	case opRemoveEntry:
+		b.removeEntry(in.ID, in.Name, out.Entry.ID)
+	case opCommitMove:
+		b.setEntry(in.ID, in.Name, out.Entry.ID)
 	case opRename:
-		b.changeEntry(in.ID, in.Name, 0)
-		b.changeEntry(in.NewID, in.NewName, out.Replaced.ID)
+		b.removeEntry(in.ID, in.Name, 0)
+		b.setEntry(in.NewID, in.NewName, out.Replaced.ID)
 	case opRemoveDirectory:
 		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
 		b.addAccess(record.WriteAccess, existence)
@@ -127,6 +150,7 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 			mode = record.ReadAccess
 		}
 		b.addRange(mode, size, in.Offset, in.Offset+1)
+		b.setPostcondition(size, in)
 	case opBeginTruncate:
 		b.addAccess(record.ReadAccess, existence)
 		b.addAccess(record.WriteAccess, size)
@@ -135,12 +159,23 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		b.addRange(record.ReadAccess, chunk, in.Offset, in.Offset+in.Length)
 	case opWriteChunk:
 		b.addRange(record.WriteAccess, chunk, in.Offset, in.Offset+in.Length)
+		b.setPostcondition(chunk, in)
 	case opTrimChunk:
 		b.addAccess(record.WriteAccess, chunk)
 		b.IsVolatile = !out.Created
 	default: // An operation without a case conflicts with every request on its object.
 		b.addAccess(record.WriteAccess, existence)
 		b.addAccess(record.WriteAccess, chunk)
+	}
+}
+
+// setPostcondition declares that the offset and the data of in determine its effect on variable.
+func (b *footprintBuilder) setPostcondition(variable record.Variable, in *request) {
+	if !b.isRefused {
+		b.Postcondition = &record.Postcondition{Variable: variable, Value: uint64(in.Offset)}
+		for _, unit := range in.Units {
+			b.Postcondition.Value = xxh3.HashSeed(unit, b.Postcondition.Value)
+		}
 	}
 }
 

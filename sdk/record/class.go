@@ -12,7 +12,8 @@ import (
 
 // Class is the execution of one schedule.Task. If Result.Signature is zero it is no class, and has no Edges or Steps.
 type Class struct {
-	// Trace lacks the calls of idle iterations, so it serves only to build a contract graph.
+	// Trace lacks the calls of idle iterations, and has each mkdir that succeeds in some schedule of the class. It
+	// therefore serves only to build a contract graph.
 	Trace *Trace
 	// Edges are the argument of graph.Build.
 	Edges []graph.Edge
@@ -89,6 +90,9 @@ func (c *ClassRecorder) RecordClass(ctx context.Context, task schedule.Task) (*C
 		if step := &s.steps[index]; step.Call != trace.None {
 			if step.Path = r.trace.Calls[step.Call].Path; order[index].IsErased {
 				r.failedCalls[step.Call] = true
+			} else if order[index].HasCopiedEffect {
+				delete(r.failedCalls, step.Call)
+				step.isChange = true
 			}
 		}
 	}

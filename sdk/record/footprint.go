@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -50,6 +51,21 @@ type Footprint struct {
 	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.
 	CreatedID    uint64
 	CreatedEntry Variable
+	// AddedEntries and RemovedEntries are the names that the request has added to directories, and removed from them.
+	AddedEntries, RemovedEntries []Variable
+	// Listing is nil unless the request has listed a directory.
+	Listing *Listing
+	// Postcondition is nil unless the request is idempotent.
+	Postcondition *Postcondition
+}
+
+// Listing relates the variable Names that a listing reads to that of each Entry, apart from Entry.Name.
+type Listing struct{ Names, Entry Variable }
+
+// Postcondition is equal for requests of which any one has the same effect as all. The target chooses Value.
+type Postcondition struct {
+	Variable Variable
+	Value    uint64
 }
 
 // objectNames replaces the IDs of new objects, which depend on the order of unrelated requests, by numbers that are
@@ -58,6 +74,8 @@ type objectNames struct {
 	replacements map[uint64]uint64
 	// creationCounts is indexed by the location of an entry.
 	creationCounts map[uint64]uint64
+	// filters is the argument of SetNameFilters.
+	filters map[string]func(name string) bool
 }
 
 func (n objectNames) getCanonicalID(id uint64) uint64 {
@@ -76,6 +94,31 @@ func (n objectNames) getLocation(variable Variable) uint64 {
 	return xxh3.HashStringSeed(variable.Name, hashPair(n.getCanonicalID(variable.ObjectID), uint64(variable.Kind)))
 }
 
+// getKey returns the schedule.Step.IdempotenceKey of a request.
+func (n objectNames) getKey(footprint Footprint) uint64 {
+	if footprint.Postcondition == nil {
+		return 0
+	}
+	return hashPair(n.getLocation(footprint.Postcondition.Variable), footprint.Postcondition.Value)
+}
+
+// addIncrements counts the entries of footprint for each filter. A rename that keeps a count increments nothing.
+func (n objectNames) addIncrements(step *schedule.Step, footprint Footprint) {
+	for _, key := range slices.Sorted(maps.Keys(n.filters)) {
+		addEntries := func(kind int, entries, opposite []Variable) {
+			for _, entry := range entries {
+				cancelsEntry := func(other Variable) bool { return other.ObjectID == entry.ObjectID && n.filters[key](other.Name) }
+				if n.filters[key](entry.Name) && !slices.ContainsFunc(opposite, cancelsEntry) {
+					location := n.getLocation(Variable{ObjectID: entry.ObjectID, Kind: kind, Name: key})
+					step.Accesses = append(step.Accesses, schedule.Access{Location: location, Mode: schedule.Increment})
+				}
+			}
+		}
+		addEntries(additionCounter, footprint.AddedEntries, footprint.RemovedEntries)
+		addEntries(removalCounter, footprint.RemovedEntries, footprint.AddedEntries)
+	}
+}
+
 // addFootprint adds footprint to step, and names the object that it has created.
 func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 	if footprint.CreatedID != 0 {
@@ -89,7 +132,7 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 			Location: n.getLocation(access.Variable), Mode: access.Mode, Start: access.Start, End: access.End,
 		})
 	}
-	if footprint.IsVolatile {
+	if n.addIncrements(step, footprint); footprint.IsVolatile {
 		return
 	}
 	if slices.ContainsFunc(step.Accesses[firstIndex:], schedule.Access.IsChange) {
@@ -106,11 +149,4 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 // GetCanonicalID returns a number that stands for a Call.FileID in all executions. It requires IsControlled.
 func GetCanonicalID(rank Rank, id uint64) uint64 {
 	return rank.(*tracedRank).recorder.stepper.names.getCanonicalID(id)
-}
-
-// SetDiscardsContent says whether the program discards the sizes and data that rank reads from now on. Such a read
-// commutes with writes. It requires IsControlled.
-func SetDiscardsContent(rank Rank, discardsContent bool) {
-	traced := rank.(*tracedRank)
-	traced.recorder.stepper.ranks[traced.index].discardsContent = discardsContent
 }

@@ -35,6 +35,8 @@ type stepper struct {
 	steps       []ClassStep
 	// openStep is the unfinished last element of steps, or nil.
 	openStep *schedule.Step
+	// lastFootprint is that of the last request of the last call, if it has one.
+	lastFootprint Footprint
 	// lockCount is the number of locks that runningRank holds.
 	lockCount int
 	// hasEnded is whether no rank will be selected again. The ranks that wait then only unwind.
@@ -69,8 +71,9 @@ type progress struct {
 
 func newStepper(job Job) *stepper {
 	return &stepper{
-		describeRequest: job.DescribeRequest, names: objectNames{map[uint64]uint64{}, map[uint64]uint64{}},
-		ranks: make([]steppedRank, job.RankCount), isReady: make([]bool, job.RankCount),
+		describeRequest: job.DescribeRequest,
+		names:           objectNames{replacements: map[uint64]uint64{}, creationCounts: map[uint64]uint64{}},
+		ranks:           make([]steppedRank, job.RankCount), isReady: make([]bool, job.RankCount),
 		states: make([]schedule.Hash, job.RankCount), barrierStates: make([]schedule.Hash, job.RankCount),
 		isPhasePending: true,
 	}
@@ -198,6 +201,10 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 				return access.IsContent && access.Mode == ReadAccess
 			})
 		}
+		if s.lastFootprint, s.openStep.IdempotenceKey = footprint, 0; len(s.openStep.Accesses) == 0 &&
+			s.steps[len(s.steps)-1].Name == "write" { // It has no result that could tell the order of equal writes.
+			s.openStep.IdempotenceKey = s.names.getKey(footprint)
+		}
 		s.names.addFootprint(s.openStep, footprint)
 		if s.lockCount += footprint.LockCount; s.lockCount == 0 && len(s.openStep.Accesses) > 0 {
 			s.endStep(rank)
@@ -210,7 +217,12 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 func (s *stepper) beginReturn(rank *tracedRank, isSuccessful bool) (endReturn func()) {
 	recorded, index := &rank.recorder.trace, rank.getCurrentCall()
 	name := recorded.Calls[index].Name
-	if !isSuccessful || name == "barrier" || name == "open" || name == "read" || s.beginStep(rank, false) != nil {
+	if s.ranks[rank.index].operationID != rank.operationID {
+		s.lastFootprint = Footprint{}
+	}
+	// A mkdir has equally many steps whether or not it succeeds, as IgnoreWinner requires.
+	hasStep := isSuccessful && !slices.Contains([]string{"barrier", "open", "read", "mkdir"}, name)
+	if !hasStep || s.beginStep(rank, false) != nil {
 		return func() {
 			if s.endStep(rank); !s.hasEnded && (!isSuccessful || name == "read") {
 				call := &recorded.Calls[index]

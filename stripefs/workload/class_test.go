@@ -16,7 +16,6 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 var (
@@ -101,19 +100,16 @@ def run(io, rank):
 	})
 }
 
-func TestPollOnAListingCoversOnePreemption(t *testing.T) {
+func TestPollOnTheLengthOfAListingHasOneClass(t *testing.T) {
 	const source = `ranks = 16
 def run(io, rank):
     io.create("/%d" % rank)
     while rank == 0 and len(io.list_dir("/")) < ranks:
         pass
 `
-	var violation error
-	result := searchScript(t, source, 300, stripefs.DescribeRequest)
-	if !result.IsComplete && result.PreemptionCount < 1 {
-		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	if result := searchScript(t, source, 32, stripefs.DescribeRequest); !result.IsComplete || result.classCount != 1 {
+		t.Errorf("the search has %+v, expected a complete one with 1 class", result)
 	}
-	testutil.ExpectKnownBug(t, "each subset of the names is a schedule", violation)
 }
 
 const randomScriptFormat = `ranks = 2

@@ -53,7 +53,7 @@ type loopSite struct {
 func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, error) {
 	instrumented := &instrumentedScript{liveSets: map[sourcePosition]liveSet{}, isDiscarded: map[sourcePosition]bool{}}
 	loaded, err := script.LoadRewritten(ctx, s.Source, func(file *syntax.File, predeclared starlark.StringDict) {
-		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook} {
+		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook, observeHook} {
 			predeclared[hook.Name()] = hook
 		}
 		analyses := map[*syntax.DefStmt]*liveness{}
@@ -77,6 +77,7 @@ func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, err
 			}
 			instrumented.rewriteBlock(function.Body, analyses[function])
 		}
+		wrapObservers(file)
 	})
 	if err != nil {
 		return nil, err

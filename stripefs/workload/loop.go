@@ -25,6 +25,7 @@ type loopTracker struct {
 	// iterators is the stack of the running loops.
 	iterators []*loopIterator
 	encoder   stateEncoder
+	lastCall  ioCall
 }
 
 // startTracker declares the initial state of rank, which thread is about to run.
@@ -34,6 +35,7 @@ func (s *instrumentedScript) startTracker(thread *starlark.Thread, rank record.R
 		state = fmt.Append(nil, rank.GetIndex())
 	}
 	record.DeclareState(rank, state, true)
+	record.SetNameFilters(rank, map[string]func(string) bool{"": func(string) bool { return true }})
 	thread.SetLocal(trackerKey, &loopTracker{script: s, thread: thread, rank: rank, firstLoopID: xxh3.Hash(state)})
 }
 
@@ -48,7 +50,12 @@ func (s *instrumentedScript) dependsOnRank() bool {
 
 // beginMethod is called in the method of io with that name.
 func (t *loopTracker) beginMethod(name string) {
-	record.SetDiscardsContent(t.rank, t.script.isDiscarded[convertPosition(t.thread.DebugFrame(1).Position())])
+	caller := t.thread.DebugFrame(1)
+	position := convertPosition(caller.Position())
+	record.SetDiscardsContent(t.rank, t.script.isDiscarded[position])
+	if t.lastCall.name = name; caller.Callable().Name() != "attempt" || position.line > 0 {
+		t.lastCall.position = position
+	}
 	if name == "barrier" {
 		t.declareBarrierState()
 	}

@@ -6,7 +6,6 @@ import (
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
@@ -66,14 +65,9 @@ def run(io, rank):
         io.create("/%d/%d.tmp" % (step, rank))
         io.rename("/%d/%d.tmp" % (step, rank), "/%d/%d" % (step, rank))
 `
-	executions := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
-	requireNoScheduleErrors(t, executions)
-	var violation error
-	count := countCoverage(executions[0], "schedule_classes")
-	if count == 0 || count > 100 || executions[0].Execution.HasSelectionLimit() {
-		violation = fmt.Errorf("%d classes, expected a complete search with 1 to 100", count)
+	if count := countClasses(t, source); count != 2 {
+		t.Errorf("the search has %d classes, expected that of the first execution and the merged one", count)
 	}
-	testutil.ExpectKnownBug(t, "each sequence of winners is a class", violation)
 }
 
 func TestRacesOfSeparatePhasesDoNotMultiply(t *testing.T) {

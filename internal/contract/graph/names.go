@@ -21,16 +21,16 @@ func (c *call) getDestination() entryKey {
 // entry is a name in a directory. The values of its register are file IDs, or 0.
 type entry struct {
 	register
-	// last is the change that the next one follows.
-	last *change
+	// last has the changes that the next one follows. Several are the attempts of one mkdir.
+	last []*change
 }
 
 type directory struct {
 	// names are all that the directory has ever had.
 	names []string
-	// parent and placement are the directory and the change that have given it its latest name. The root has neither.
-	parent    *directory
-	placement *change
+	// parent is the directory with its latest name, and placements the entry.last of that name. The root has neither.
+	parent     *directory
+	placements []*change
 	// moves are the renames into and out of the directory, and of those that were removed from it.
 	moves []*change
 	// journal has the Name and Size changes of the directory, as one list per rank.
@@ -41,7 +41,10 @@ func (h *history) addNameChange(c *call) {
 	added, destination := c.addChange(Name, 0, c.listSyncedIDs()...), c.getSource()
 	switch {
 	case c.isRemoval():
-		h.setEntry(added, c.getSource(), 0).last = added
+		h.setEntry(added, c.getSource(), 0).last = []*change{added}
+		return
+	case c.isCreation() && h.creations[c.FileID] != nil:
+		h.addAttempt(added)
 		return
 	case c.isCreation():
 		h.creations[c.FileID] = added
@@ -49,16 +52,26 @@ func (h *history) addNameChange(c *call) {
 		// A rename can persist without the creation of its object. It then looks lost, whatever follows on its old name.
 		source := h.setEntry(added, c.getSource(), 0)
 		if h.guarantees.OrdersDirectory || h.creations[c.FileID].isForcedBefore(c) {
-			source.last = added
+			source.last = []*change{added}
 		}
 		if destination = c.getDestination(); c.DirectoryID != c.NewDirectoryID {
 			h.orderMove(added)
 		}
 	}
-	h.setEntry(added, destination, c.FileID).last = added
+	h.setEntry(added, destination, c.FileID).last = []*change{added}
 	if placed := h.directories[c.FileID]; placed != nil {
-		placed.parent, placed.placement = h.directories[destination.directoryID], added
+		placed.parent, placed.placements = h.directories[destination.directoryID], []*change{added}
 	}
+}
+
+// addAttempt adds the change of a mkdir that makes an existing directory in other schedules of the class. The name exists
+// if the change of any attempt has persisted.
+func (h *history) addAttempt(added *change) {
+	changed := h.entries[added.call.getSource()]
+	added.addPredecessors(changed.last[0].predecessors...)
+	changed.changes, changed.values = append(changed.changes, added), append(changed.values, added.call.FileID)
+	changed.last = append(changed.last, added)
+	h.directories[added.call.FileID].placements = changed.last
 }
 
 // orderMove keeps the object of a move reachable: the move follows the names on the path to its destination, and
@@ -68,7 +81,11 @@ func (h *history) orderMove(move *change) {
 		h.directories[id].moves = append(h.directories[id].moves, move)
 	}
 	for ancestor := h.directories[move.call.NewDirectoryID]; ancestor != nil; ancestor = ancestor.parent {
-		move.addPredecessors(ancestor.placement)
+		for _, placement := range ancestor.placements {
+			if len(ancestor.placements) == 1 || placement.call.precedesCall(move.call) {
+				move.addPredecessors(placement)
+			}
+		}
 	}
 }
 
@@ -82,7 +99,7 @@ func (h *history) setEntry(added *change, key entryKey, fileID uint64) *entry {
 		added.addPredecessors(removed.moves...)
 		parent.moves = append(parent.moves, removed.moves...)
 	}
-	added.addPredecessors(changed.last)
+	added.addPredecessors(changed.last...)
 	changed.changes, changed.values = append(changed.changes, added), append(changed.values, fileID)
 	return changed
 }

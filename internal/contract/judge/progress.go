@@ -124,7 +124,9 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	if outcome.Knowledge != nil {
 		p.Knowledge = *outcome.Knowledge
 	}
-	if item.IsKnownClass = true; len(outcome.OpenFailures) > 0 {
+	if item.IsKnownClass = true; len(outcome.OpenFailures) > 0 && outcome.Class.IsRelaxed {
+		p.Search.RequireExactClasses()
+	} else if len(outcome.OpenFailures) > 0 {
 		p.OpenItems = append(p.OpenItems, OpenItem{item, outcome.OpenFailures, p.Knowledge.getVersion()})
 	}
 	for _, added := range outcome.Items {

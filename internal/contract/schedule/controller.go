@@ -18,6 +18,9 @@ type Controller struct {
 	ranks     []rankState
 	stepCount int
 	loops     map[uint64]Loop
+	// isMergeable and isRelaxed are those of the Result.
+	isMergeable map[uint64]bool
+	isRelaxed   bool
 	// history identifies the class of the ended phases, and signature the order of their effects.
 	history, signature Hash
 	shared             sharedState
@@ -40,6 +43,8 @@ type phase struct {
 	groups []int
 	steps  []transition
 	nodes  []node
+	// counters has the number of increments of each location.
+	counters map[uint64]int64
 	// timeouts has a point for each wait that could have timed out.
 	timeouts []Point
 	// exploredNode, unless zero, is the Task.Node of nodes[exploredDepth].
@@ -89,7 +94,7 @@ func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) 
 // NewController returns the controller of an execution of task.
 func NewController(task Task, rankCount int) *Controller {
 	c := &Controller{task: task, branches: task.Branches, ranks: make([]rankState, rankCount), loops: map[uint64]Loop{}}
-	c.hasPolled = make([]bool, rankCount)
+	c.hasPolled, c.isMergeable = make([]bool, rankCount), map[uint64]bool{}
 	if task.Sample != nil {
 		c.priorities = newPriorityScheduler(*task.Sample, rankCount)
 	}
@@ -100,12 +105,13 @@ func NewController(task Task, rankCount int) *Controller {
 // unknown. Equal states must imply equal behavior, also of different ranks.
 func (c *Controller) BeginPhase(states []Hash) {
 	c.endPhase(true)
-	c.phase = &phase{states: states, groups: make([]int, len(states))}
+	c.phase = &phase{states: states, groups: make([]int, len(states)), counters: map[uint64]int64{}}
 	c.result = PhaseResult{Key: c.history, Groups: c.groups}
 	if !slices.Contains(states, Hash{}) {
 		c.result.Key = c.shared.hashWithRanks(states)
 	}
-	c.phases, c.isBlockOpen = append(c.phases, c.phase), false
+	c.phases, c.isBlockOpen, c.interruptedRanks = append(c.phases, c.phase), false, nil
+	clear(c.hasPolled) // Executions with one PhaseResult.Key must make the same default decisions.
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
 		if c.groups[rank] = rank; state != (Hash{}) {
@@ -171,7 +177,7 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		}
 	}
 	options := c.listOptions()
-	if rank = c.followBranch(); rank == none {
+	if rank = c.followBranch(isReady); rank == none {
 		rank = c.selectDefault(isReady, options, firstRank)
 	}
 	if rank == none {
@@ -195,7 +201,7 @@ func (c *Controller) closeBlock() (wokenRank int) {
 	accesses := c.getLastNode().Accesses
 	for rank := len(c.ranks) - 1; rank >= 0; rank-- {
 		state := &c.ranks[rank]
-		if state.sleeping != nil && hasConflict(accesses, state.sleeping.Accesses) {
+		if state.sleeping != nil && hasConflict(accesses, c.renumberIncrements(state.sleeping.Accesses)) {
 			state.sleeping = nil
 		}
 		if state.wait != nil && hasConflict(accesses, state.wait.accesses) {
@@ -228,8 +234,9 @@ func (c *Controller) listOptions() []option {
 }
 
 // followBranch returns the rank that the task prescribes at the next node, or none.
-func (c *Controller) followBranch() int {
-	if len(c.branches) == 0 || c.branches[0].Phase != len(c.phases)-1 || c.branches[0].Depth != len(c.nodes) {
+func (c *Controller) followBranch(isReady []bool) int {
+	if len(c.branches) == 0 || c.branches[0].Phase != len(c.phases)-1 || c.branches[0].Depth != len(c.nodes) ||
+		!isReady[c.branches[0].Rank] {
 		return none
 	}
 	branch := c.branches[0]
@@ -274,8 +281,33 @@ func (c *Controller) AddStep(step Step) {
 		added.previous = state.steps[len(state.steps)-1]
 	}
 	state.steps, c.steps = append(state.steps, len(c.steps)), append(c.steps, added)
-	last.Accesses = append(last.Accesses, step.Accesses...)
+	c.numberIncrements(step.Accesses)
+	c.addAccesses(&c.steps[len(c.steps)-1])
 	if c.stepCount++; c.priorities != nil {
 		c.priorities.countStep(last.Rank, c.stepCount)
 	}
 }
+
+func (c *Controller) addAccesses(step *transition) {
+	if c.task.IsMerged[step.IdempotenceKey] {
+		step.mergedAccesses, step.Accesses = step.Accesses, nil
+	}
+	c.getLastNode().Accesses = append(c.getLastNode().Accesses, step.Accesses...)
+}
+
+// ReviseLastAccesses lets revise change the reads and the key of the last step with accesses, once the caller knows how
+// its rank uses the result. No call of SelectRank may lie in between.
+func (c *Controller) ReviseLastAccesses(revise func(*Step)) {
+	last := c.getLastNode()
+	for index := len(c.steps) - 1; index >= last.firstStep; index-- {
+		if step := &c.steps[index]; len(step.Accesses) > 0 {
+			last.Accesses = last.Accesses[:len(last.Accesses)-len(step.Accesses)]
+			revise(&step.Step)
+			c.addAccesses(step)
+			return
+		}
+	}
+}
+
+// IsExact reports whether the steps must not read counters.
+func (c *Controller) IsExact() bool { return c.task.IsExact }

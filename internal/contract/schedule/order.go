@@ -12,11 +12,15 @@ type transition struct {
 	previous, sequence int
 	// isErased means that only the later steps of its idle iteration happen after the transition.
 	isErased bool
+	// mergedAccesses replaces Accesses in a step that is merged with its copies. See idempotence.go.
+	mergedAccesses  []Access
+	hasCopiedEffect bool
 
 	// clock[r] is 1 plus the index of the last transition of rank r that is this one or happens before it.
 	clock []int32
-	// races are the earlier transitions that race with this one.
-	races []int
+	// races are the earlier transitions that race with this one. counterReads are those that only read a counter that
+	// it increments, and so do not happen before it.
+	races, counterReads []int
 }
 
 // order is the transitions of one phase, in the order of their execution.
@@ -57,9 +61,12 @@ func (x accessIndex) addTransition(added *transition, index int) {
 }
 
 // listConflicts returns the conflicting transitions that clock does not include, in ascending order: all that are
-// erased, and of the others at least the last one of each rank.
-func (x accessIndex) listConflicts(accesses []Access, clock []int32) (indexes []int) {
+// erased, and of the others at least the last one of each rank. It considers either the increments or the other accesses.
+func (x accessIndex) listConflicts(accesses []Access, clock []int32, selectsIncrements bool) (indexes []int) {
 	for _, access := range accesses {
+		if isIncrement(access) != selectsIncrements {
+			continue
+		}
 		byMode := x[access.Location]
 		for mode := Read; byMode != nil && mode <= Write; mode++ {
 			if !mode.conflictsWith(access.Mode) {
@@ -94,13 +101,19 @@ func (o order) computeRaces(rankCount int) {
 			copy(current.clock, o[current.previous].clock)
 		}
 		current.clock[current.rank] = int32(index + 1)
-		for _, earlier := range slices.Backward(accesses.listConflicts(current.Accesses, current.clock)) {
+		for _, earlier := range slices.Backward(accesses.listConflicts(current.Accesses, current.clock, false)) {
 			if o.happensBefore(earlier, index) {
 				continue
 			}
 			current.races, hasLaterRace[earlier] = append(current.races, earlier), true
 			for rank := 0; rank < rankCount && !o[earlier].isErased; rank++ {
 				current.clock[rank] = max(current.clock[rank], o[earlier].clock[rank])
+			}
+		}
+		for _, earlier := range accesses.listConflicts(current.Accesses, current.clock, true) {
+			if !slices.Contains(current.races, earlier) {
+				current.races, hasLaterRace[earlier] = append(current.races, earlier), true
+				current.counterReads = append(current.counterReads, earlier)
 			}
 		}
 		accesses.addTransition(current, index)
@@ -131,6 +144,11 @@ func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 			if rank != o[index].rank && int(value) > earlier+1 {
 				return
 			}
+		}
+		if slices.ContainsFunc(o[index].counterReads, func(read int) bool {
+			return read > earlier && !o[read].isErased && !o.happensBefore(earlier, read)
+		}) {
+			return
 		}
 		if index == later || !o.happensBefore(earlier, index) {
 			ranks = append(ranks, o[index].rank)

@@ -2,8 +2,10 @@ package schedule
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 )
 
 type operation int
@@ -20,11 +22,17 @@ const (
 	acquireLock
 	// countLock is acquireLock, and its successful step also adds to the next location, as a mkdir does to a listing.
 	countLock
+	// ensureValue is an idempotent write, which only reads if the location has the value.
+	ensureValue
+	// skipIfReached and awaitCount compare the number of executions of incrementCounter with 1 plus their value.
+	incrementCounter
+	skipIfReached
+	awaitCount
 	markLabel
 	enterBarrier
 )
 
-const locationCount, maximumRankCount = 3, 4
+const locationCount, counterLocation, maximumRankCount = 3, 4, 4
 
 type instruction struct {
 	operation       operation
@@ -36,11 +44,18 @@ type instruction struct {
 // program has the instructions of each rank.
 type program [][]instruction
 
-func generateProgram(random *rand.Rand, lock operation) program {
+// generateProgram uses loop as one of its kinds of loops. awaitCount also selects counters or idempotent writes.
+func generateProgram(random *rand.Rand, loop operation) program {
 	rankCount, hasBarrier, hasLoops := 2+random.IntN(3), random.IntN(4) == 0, random.IntN(3) > 0
 	operations := []operation{writeValue, writeValue, writeValue, addValue, skipIfEqual, skipIfEqual, markLabel}
 	if hasLoops {
-		operations = append(operations, awaitValue, awaitEither, lock)
+		operations = append(operations, awaitValue, awaitEither, loop)
+	}
+	if loop == awaitCount {
+		operations = append(operations[2:], [][]operation{
+			{ensureValue, ensureValue, ensureValue, ensureValue, ensureValue, ensureValue, ensureValue},
+			{incrementCounter, incrementCounter, incrementCounter, incrementCounter, skipIfReached, skipIfReached, awaitCount},
+		}[random.IntN(2)]...)
 	}
 	var generated program
 	for rank := range rankCount {
@@ -65,10 +80,13 @@ func generateProgram(random *rand.Rand, lock operation) program {
 
 // machine is the state of a program.
 type machine struct {
-	memory [locationCount]int
+	// The last element of memory is the counter.
+	memory [locationCount + 1]int
 	// writes has the values of each location's writes, in their order.
 	writes [locationCount]string
 	ranks  [maximumRankCount]machineRank
+	// incrementCount is that of the current phase.
+	incrementCount int
 }
 
 type machineRank struct {
@@ -95,6 +113,7 @@ func (m *machine) releaseBarrier(p program) bool {
 		m.ranks[rank].counter++
 		m.ranks[rank].effects += "|"
 	}
+	m.incrementCount = 0
 	return true
 }
 
@@ -106,15 +125,32 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 	if state.isAtSecondRead {
 		access.Location = (access.Location + 1) % locationCount
 	}
+	if current.operation >= incrementCounter {
+		access.Location = locationCount
+	}
 	switch value := &m.memory[access.Location]; current.operation {
+	case ensureValue:
+		current.value, current.limit, step.IdempotenceKey = 1, 0, 1+access.Location
+		if *value != 1 || !strings.HasSuffix(m.writes[access.Location], fmt.Sprint(current)) {
+			access.Mode, *value = Write, 1
+		}
+	case incrementCounter:
+		access.Mode, *value, step.Accesses = Update, *value+1, []Access{{Location: counterLocation, Mode: Increment}}
+		m.incrementCount++
+	case skipIfReached, awaitCount:
+		if margin := current.value - *value; margin >= 0 {
+			access = Access{Location: counterLocation, Start: int64(m.incrementCount + margin), End: math.MaxInt64}
+			hasFailed = current.operation == awaitCount
+		} else if current.operation == skipIfReached {
+			state.skipInstruction(p[rank])
+		}
 	case writeValue:
 		access.Mode, *value = Write, current.value
 	case addValue:
 		access.Mode, *value = Update, *value+1
 	case skipIfEqual:
-		rest := p[rank][state.counter+1:]
-		if *value == current.value && len(rest) > 0 && rest[0].operation != enterBarrier {
-			state.counter++
+		if *value == current.value {
+			state.skipInstruction(p[rank])
 		}
 	case awaitValue, awaitEither:
 		hasFailed = *value != current.value
@@ -130,7 +166,7 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 		step.Effect, state.effects = HashBytes(fmt.Append(nil, current)), state.effects+fmt.Sprintln(current)
 	}
 	if current.operation != markLabel {
-		step.Accesses = []Access{access}
+		step.Accesses = append(step.Accesses, access)
 	}
 	if current.operation == countLock && !hasFailed {
 		next := (access.Location + 1) % locationCount
@@ -142,6 +178,12 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 		state.leaveInstruction()
 	}
 	return step, hasFailed && !state.isAtSecondRead
+}
+
+func (r *machineRank) skipInstruction(code []instruction) {
+	if rest := code[r.counter+1:]; len(rest) > 0 && rest[0].operation != enterBarrier {
+		r.counter++
+	}
 }
 
 func (r *machineRank) leaveInstruction() { r.counter, r.iterationCount = r.counter+1, 0 }

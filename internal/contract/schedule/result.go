@@ -2,7 +2,9 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strconv"
 )
 
 // OrderedStep is the position of a step in its class. Its indexes count all calls of AddStep, and refer to steps of
@@ -10,6 +12,8 @@ import (
 type OrderedStep struct {
 	// IsErased is whether the step belongs to an idle iteration, and so not to the class.
 	IsErased bool
+	// HasCopiedEffect is whether the step has changed nothing, but makes a change in other schedules of the class.
+	HasCopiedEffect bool
 	// Predecessors are the steps that directly precede this one.
 	Predecessors []int
 	// EffectPredecessors are, for an effect, the effects that precede it with no other effect between them.
@@ -23,6 +27,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 		return result, nil
 	}
 	c.endPhase(false)
+	result.IsMergeable, result.IsRelaxed = c.isMergeable, c.isRelaxed
 	for _, ended := range c.phases {
 		if result.Phases = append(result.Phases, ended.result); ended.exploredNode != (Hash{}) {
 			block := ended.nodes[ended.exploredDepth].Block
@@ -30,10 +35,10 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 			result.Explored = append(result.Explored, ExploredBranch{ended.exploredNode, block})
 		}
 	}
-	if c.isRedundant {
+	if c.isRedundant || slices.Contains(slices.Collect(maps.Values(c.isMergeable)), false) {
 		return result, nil
 	}
-	result.Signature = HashBytes(c.signature[:])
+	result.Signature = HashBytes(strconv.AppendBool(c.signature[:], c.isRelaxed))
 	return result, c.orderedSteps
 }
 
@@ -43,6 +48,7 @@ func (c *Controller) endPhase(hasBarrier bool) {
 		return
 	}
 	order(c.steps).computeRaces(len(c.ranks))
+	c.isRelaxed = order(c.steps).mergeCopies(c.isMergeable) || c.isRelaxed || c.hasCounterRead()
 	if c.task.Sample == nil {
 		c.result.Reversals = c.listReversals(c.mergeBlocks())
 	}

@@ -24,6 +24,10 @@ type Search struct {
 	PointSets, Classes map[Hash]bool
 	Loops              map[uint64]Loop
 	Generation         int
+	// IsMerged has the idempotence keys whose steps are merged, and with false those that once were.
+	IsMerged map[uint64]bool
+	// IsExact means that no further class is relaxed.
+	IsExact bool
 	// Lead is negative while it is the turn of the unbounded search.
 	Lead int
 	// IsDeepening is whether the bounded search has begun.
@@ -66,7 +70,16 @@ func NewSearch(seed uint64) *Search {
 	return s
 }
 
+// RequireExactClasses restarts the search without the reductions that set Result.IsRelaxed, unless it has before.
+func (s *Search) RequireExactClasses() {
+	if !s.IsExact {
+		s.IsExact, s.IsMerged = true, nil
+		s.resetFrontier()
+	}
+}
+
 func (s *Search) resetFrontier() {
+	s.Generation++
 	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead
 	s.addTask(Task{})
 	s.addTask(Task{IsBounded: true})
@@ -119,6 +132,7 @@ func (s *Search) TakeTasks() (tasks []Task) {
 	loops := maps.Clone(s.Loops)
 	for index := range tasks {
 		tasks[index].Loops, tasks[index].Generation = loops, s.Generation
+		tasks[index].IsMerged, tasks[index].IsExact = s.IsMerged, s.IsExact
 	}
 	return tasks
 }
@@ -160,8 +174,7 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	if result.Task.Sample != nil || result.Task.Generation != s.Generation {
 		return isNew
 	}
-	if s.mergeLoops(result) {
-		s.Generation++
+	if hasNewKeys := s.mergeKeys(result); s.mergeLoops(result) || hasNewKeys {
 		s.resetFrontier()
 		return isNew
 	}

@@ -91,13 +91,13 @@ func (m machine) isBlocked(p program, rank int) bool {
 // compareWithEnumeration checks each bound that the search states. prepareRound is called before each round.
 func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	taskCount, classCount := 0, 0
-	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 102828, 209123, 306400} // Regression seeds.
+	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 30570, 102828, 209123, 306400} // Regression seeds.
 	for index := range *programCount {
 		seeds = append(seeds, *firstSeed+index)
 	}
-	for index := range 2 * len(seeds) {
-		seed, lock := seeds[index/2], []operation{acquireLock, countLock}[index%2]
-		p := generateProgram(rand.New(rand.NewPCG(seed, 0)), lock)
+	for index := range 3 * len(seeds) {
+		seed, loop := seeds[index/3], []operation{acquireLock, countLock, awaitCount}[index%3]
+		p := generateProgram(rand.New(rand.NewPCG(seed, 0)), loop)
 		expected, found, search := p.enumerateOutcomes(), map[string]bool{}, NewSearch(0)
 		for isMissing := false; !search.GetBound().IsComplete && !isMissing && len(found) < len(expected); {
 			prepareRound(search)

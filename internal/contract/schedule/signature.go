@@ -111,9 +111,9 @@ func hashSet(prefix Hash, elements []Hash) Hash {
 func (e *effectOrder) appendSteps(steps []OrderedStep) []OrderedStep {
 	offset := len(steps)
 	for index, step := range e.steps {
-		added := OrderedStep{IsErased: step.isErased}
+		added := OrderedStep{IsErased: step.isErased, HasCopiedEffect: step.hasCopiedEffect}
 		for _, earlier := range step.races {
-			if !e.steps[earlier].isErased {
+			if !e.steps[earlier].isErased && !slices.Contains(step.counterReads, earlier) {
 				added.Predecessors = append(added.Predecessors, offset+earlier)
 			}
 		}

@@ -10,10 +10,12 @@ import (
 // Mode says which accesses to one location commute: two reads do, and so do two updates.
 type Mode uint8
 
-// The modes. An update is a commutative change, such as raising a size or adding a name to a listing.
+// The modes. An update is a commutative change, such as raising a size or adding a name to a listing. An increment
+// is an update of a counter, whose range the Controller sets.
 const (
 	Read Mode = iota
 	Update
+	Increment
 	Write
 )
 
@@ -33,6 +35,8 @@ type Step struct {
 	// The effect is durable once each of ChangedObjects has been the SyncedObject of a later step. No object is 0.
 	ChangedObjects []uint64
 	SyncedObject   uint64
+	// IdempotenceKey, unless 0, is equal for steps of which any one leaves the same shared and local states as all.
+	IdempotenceKey uint64
 }
 
 // IsChange reports whether a is an update or a write.
@@ -58,7 +62,7 @@ func HashBytes(data []byte) Hash { return xxh3.Hash128(data).Bytes() }
 func HashChanges(effect Hash, accesses []Access) Hash {
 	data := effect[:]
 	for _, access := range compactAccesses(accesses) {
-		if access.IsChange() {
+		if access.IsChange() && !isIncrement(access) {
 			data = appendIntegers(data, int(access.Location), int(access.Start), int(access.End))
 		}
 	}

@@ -24,6 +24,9 @@ type Task struct {
 	Sample *Sample `cbor:",omitempty"`
 	// Loops is what earlier executions have shown, by the caller's ID of each loop.
 	Loops map[uint64]Loop `cbor:",omitempty"`
+	// IsMerged and IsExact are those of the Search.
+	IsMerged map[uint64]bool `cbor:",omitempty"`
+	IsExact  bool            `cbor:",omitempty"`
 	// Generation counts the restarts of the search.
 	Generation int `cbor:",omitempty"`
 }
@@ -76,6 +79,10 @@ type Result struct {
 	Explored  []ExploredBranch
 	StepCount int
 	Loops     map[uint64]Loop
+	// IsMergeable has the idempotence keys of racing steps, and with false the merged ones whose order has mattered.
+	IsMergeable map[uint64]bool
+	// IsRelaxed means that the order of the class omits conflicts, so it can permit a crash that no schedule has.
+	IsRelaxed bool
 }
 
 // ExploredBranch is the block that has run at the node with the key Node.

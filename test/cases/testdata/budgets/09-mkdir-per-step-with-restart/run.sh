@@ -1,7 +1,5 @@
 #!/bin/bash
 # A correct program of 24 steps whose restart removes temporary files must pass.
-# Each winner of each mkdir is a class of its own, so the search does not reach one preemption.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >job.star <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # 16 ranks write equal header bytes to a shared file.
-# The job is UNKNOWN after about 40 s. Release 71c2008 passes it.
-# known-bug
+# The job must not be UNKNOWN.
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"

@@ -1,0 +1,49 @@
+package schedule
+
+import "slices"
+
+// A counter is a location that only has the modes Increment and Read. The increment number n of a phase, from 0, has
+// the range from n to n+1. A read from n on says that its rank gets one result after any n or fewer increments. It
+// races with the further ones, but does not happen before them: any other increment could take their position.
+
+// CountIncrements returns the number of increments of a counter in the current phase.
+func (c *Controller) CountIncrements(location uint64) int64 { return c.counters[location] }
+
+func isIncrement(access Access) bool { return access.Mode == Increment }
+
+// numberIncrements sets the ranges of the increments among accesses.
+func (p *phase) numberIncrements(accesses []Access) {
+	for index := range accesses {
+		if access := &accesses[index]; isIncrement(*access) {
+			access.Start, access.End = p.counters[access.Location], p.counters[access.Location]+1
+			p.counters[access.Location]++
+		}
+	}
+}
+
+// renumberIncrements returns a superset of the compacted accesses of a sleeping block, if that ran now. Its reads
+// tolerate fewer increments of other ranks, by the number of its own.
+func (p *phase) renumberIncrements(accesses []Access) []Access {
+	renumbered := slices.Clip(accesses)
+	for _, increment := range accesses {
+		for index := 0; isIncrement(increment) && index < len(accesses); index++ {
+			switch added, count := accesses[index], increment.End-increment.Start; {
+			case added == increment:
+				added.Start, added.End = 0, p.counters[added.Location]+count
+				renumbered = append(renumbered, added)
+			case added.Location == increment.Location:
+				added.Start -= count
+				renumbered = append(renumbered, added)
+			}
+		}
+	}
+	return renumbered
+}
+
+// hasCounterRead reports whether a step of the class reads a counter that p increments.
+func (p *phase) hasCounterRead() bool {
+	isCounterRead := func(access Access) bool { return access.Mode == Read && p.counters[access.Location] > 0 }
+	return slices.ContainsFunc(p.steps, func(step transition) bool {
+		return !step.isErased && slices.ContainsFunc(step.Accesses, isCounterRead)
+	})
+}

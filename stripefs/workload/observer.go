@@ -1,0 +1,150 @@
+package workload
+
+import (
+	"slices"
+
+	"go.starlark.net/syntax"
+)
+
+// An observer is an expression without side effects through which a script uses all that it uses of a result. This file
+// rewrites `OBSERVER[OPERAND]` as `<observe>(OPERAND, lambda <result>: OBSERVER[<result>])`, so that observeHook can
+// evaluate it on other results too. OPERAND is an observable call, or a variable that only holds the result of one.
+
+// findObservableCall returns the call in `io.list_dir(…)`, `len(io.list_dir(…))` or `io.attempt(…)`, or nil.
+func findObservableCall(expression syntax.Expr) *syntax.CallExpr {
+	call, _ := expression.(*syntax.CallExpr)
+	switch name := getCalleeName(expression); {
+	case name == ".list_dir" || name == ".attempt" && len(call.Args) > 0 && isMkdir(call.Args[0]):
+		return call
+	case name == "len" && len(call.Args) == 1 && getCalleeName(call.Args[0]) == ".list_dir":
+		return findObservableCall(call.Args[0])
+	}
+	return nil
+}
+
+func isMkdir(expression syntax.Expr) bool {
+	method, isMethod := expression.(*syntax.DotExpr)
+	return isMethod && method.Name.Name == "mkdir"
+}
+
+func isPure(root syntax.Node) bool {
+	return !containsNode(root, func(node syntax.Node) bool {
+		return !slices.Contains([]string{"", "str", "len", "range", "all", "any", ".format"}, getCalleeName(node))
+	})
+}
+
+// findOperand returns the observable call that root always evaluates, if the rest of root is pure, and otherwise nil.
+func findOperand(root *syntax.Expr) *syntax.Expr {
+	if findObservableCall(*root) != nil {
+		return root
+	}
+	switch node := (*root).(type) {
+	case *syntax.ParenExpr:
+		return findOperand(&node.X)
+	case *syntax.UnaryExpr:
+		return findOperand(&node.X)
+	case *syntax.BinaryExpr:
+		if isPure(node.Y) {
+			return findOperand(&node.X)
+		} else if isPure(node.X) && node.Op != syntax.AND && node.Op != syntax.OR {
+			return findOperand(&node.Y)
+		}
+	}
+	return nil
+}
+
+// newObserverCall returns a call of observeHook, which has the position of call.
+func newObserverCall(call *syntax.CallExpr, operand syntax.Expr, parameter string, body syntax.Expr) syntax.Expr {
+	position := call.Lparen
+	observer := &syntax.LambdaExpr{
+		Lambda: position, Params: []syntax.Expr{&syntax.Ident{NamePos: position, Name: parameter}}, Body: body,
+	}
+	return &syntax.CallExpr{
+		Fn: &syntax.Ident{NamePos: position, Name: observeHook.Name()}, Lparen: position, Rparen: position,
+		Args: []syntax.Expr{operand, observer},
+	}
+}
+
+func wrapObserver(root *syntax.Expr) {
+	if slot := findOperand(root); slot != nil && slot != root {
+		const parameter = "<result>"
+		operand := *slot
+		*slot = &syntax.Ident{NamePos: syntax.Start(operand), Name: parameter}
+		*root = newObserverCall(findObservableCall(operand), operand, parameter, *root)
+	}
+}
+
+func convertToBool(condition syntax.Expr) syntax.Expr {
+	position := syntax.Start(condition)
+	negation := &syntax.UnaryExpr{OpPos: position, Op: syntax.NOT, X: condition}
+	return &syntax.UnaryExpr{OpPos: position, Op: syntax.NOT, X: negation}
+}
+
+func wrapCondition(condition *syntax.Expr) {
+	if findOperand(condition) != nil {
+		*condition = convertToBool(*condition)
+		wrapObserver(condition)
+	}
+}
+
+// countMentions ignores the arguments of messages.
+func countMentions(root syntax.Node, name string) (count int) {
+	syntax.Walk(root, func(node syntax.Node) bool {
+		if variable, isName := node.(*syntax.Ident); isName && variable.Name == name {
+			count++
+		}
+		return !isMessage(node)
+	})
+	return count
+}
+
+// wrapVariableObservers rewrites the condition of each `NAME = CALL; if CONDITION` in block, if function has no other
+// use of NAME.
+func wrapVariableObservers(function *syntax.DefStmt, block []syntax.Stmt) {
+	for index, statement := range block {
+		_, blocks := listBlocks(statement)
+		for _, inner := range blocks {
+			wrapVariableObservers(function, *inner)
+		}
+		assignment, isAssignment := block[max(0, index-1)].(*syntax.AssignStmt)
+		branch, isBranch := statement.(*syntax.IfStmt)
+		if !isAssignment || !isBranch || assignment.Op != syntax.EQ || !isPure(branch.Cond) {
+			continue
+		}
+		target, isName := assignment.LHS.(*syntax.Ident)
+		if call := findObservableCall(assignment.RHS); isName && call != nil &&
+			countMentions(function, target.Name) == 1+countMentions(branch.Cond, target.Name) {
+			branch.Cond = newObserverCall(call, new(*target), target.Name, convertToBool(branch.Cond))
+		}
+	}
+}
+
+// wrapObservers rewrites all observers of file.
+func wrapObservers(file *syntax.File) {
+	syntax.Walk(file, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.DefStmt:
+			wrapVariableObservers(node, node.Body)
+		case *syntax.ExprStmt:
+			if call := findObservableCall(node.X); call != nil {
+				node.X = newObserverCall(call, node.X, "_", newIntegerLiteral(call.Lparen, 0))
+			}
+		case *syntax.AssignStmt:
+			wrapObserver(&node.RHS)
+		case *syntax.ReturnStmt:
+			wrapObserver(&node.Result)
+		case *syntax.IfStmt:
+			wrapCondition(&node.Cond)
+		case *syntax.CondExpr:
+			wrapObserver(&node.Cond)
+		case *syntax.IfClause:
+			wrapObserver(&node.Cond)
+		case *syntax.Comprehension:
+			wrapObserver(&node.Body)
+		case *syntax.BinaryExpr:
+			wrapObserver(&node.X)
+			wrapObserver(&node.Y)
+		}
+		return true
+	})
+}
