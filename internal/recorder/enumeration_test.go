@@ -77,7 +77,9 @@ func formatImageAfterFault(t *testing.T, recorded *trace.Trace, server int) stri
 	}
 	state := g.NewSet()
 	for node := range g.GetEventNode(end) {
-		state.Add(node)
+		if state.Add(node); slices.ContainsFunc(g.GetPredecessors(node), func(earlier persistence.Node) bool { return earlier >= node }) {
+			t.Fatalf("node %d has the predecessors %v, expected only earlier nodes", node, g.GetPredecessors(node))
+		}
 	}
 	return formatDisk(image.NewBuilder(g).Build(state).GetDisks()[server], "/")
 }

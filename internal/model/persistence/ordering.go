@@ -145,6 +145,8 @@ func (o *orderer) orderOperation(node Node, server *serverHistory) {
 	case server.model.journalsData:
 		o.addEdge(server.lastMain)
 		o.appendToMainChain(node, server)
+	case kind == replacementOperation: // A Syncfs precedes and follows it.
+		o.appendToSideChain(node, 0)
 	case kind == dataOperation:
 		o.orderData(node)
 	case kind == sizeOperation || kind == truncateOperation:

@@ -21,7 +21,7 @@ func (s *splitter) splitReplacement(event *trace.Event, isLast bool) error {
 	s.models[event.Process], s.isReplacing = serverModel, false
 	if isLast && len(s.replacementEffects) > 0 {
 		root := s.graph.GetRoot(int(event.Process))
-		s.addNode(operation{kind: attributeOperation, inode: root}, keepLastEffects(s.replacementEffects)...)
+		s.addNode(operation{kind: replacementOperation, inode: root}, keepLastEffects(s.replacementEffects)...)
 		s.replacementEffects = nil
 	}
 	return err

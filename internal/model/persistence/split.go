@@ -13,14 +13,15 @@ import (
 type operationKind uint8
 
 const (
-	eventOperation     operationKind = iota
-	dataOperation                    // D
-	sizeOperation                    // S
-	truncateOperation                // N
-	discardOperation                 // the second part of a truncate, in a model that defers it
-	attributeOperation               // N
-	entryOperation                   // N
-	reuseOperation                   // R
+	eventOperation       operationKind = iota
+	dataOperation                      // D
+	sizeOperation                      // S
+	truncateOperation                  // N
+	discardOperation                   // the second part of a truncate, in a model that defers it
+	attributeOperation                 // N
+	entryOperation                     // N
+	reuseOperation                     // R
+	replacementOperation               // all effects of a power loss
 )
 
 // operation is what the ordering rules need to know about a node, apart from its effects.
