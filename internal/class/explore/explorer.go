@@ -127,6 +127,8 @@ func FindClasses(table *guard.Table, program task.Program, options Options) (Res
 type Domain struct {
 	// Condition selects the pairs to explore. Every leaf implies it.
 	Condition guard.Guard
+	// Window is a few literals that Condition implies. Queries omit the results that it excludes.
+	Window guard.Guard
 	// HasExecuted, if set, answers HasExecutedAny in place of the cut.
 	HasExecuted func(event int32) bool
 }
@@ -141,7 +143,8 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	}
 	x := newExplorer(engine, program, disks, options.RunBudget)
 	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
-	x.recovered, x.hasExecuted = domain.Condition, domain.HasExecuted
+	x.recovered, x.queryCondition, x.hasExecuted = domain.Condition, domain.Window, domain.HasExecuted
+	x.chargedWork = -x.getWork() // The table may have served earlier explorations.
 	err := x.importPart()
 	if x.domain = x.recovered; err == nil {
 		x.startQuota()

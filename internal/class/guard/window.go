@@ -43,6 +43,24 @@ func (t *Table) getStoredSummary(f Guard) *termSummary {
 
 func (t *Table) getWindow(f Guard) window { return t.getSummary(f).windows[f&1] }
 
+// BuildWindow returns the conjunction of at most two literals that f implies, and that bound the time of its crashes.
+func (t *Table) BuildWindow(f Guard) Guard {
+	literals := t.listWindowLiterals(f)
+	return t.And(literals[:]...)
+}
+
+// listWindowLiterals returns those of BuildWindow, with True for an open end.
+func (t *Table) listWindowLiterals(f Guard) (literals [2]Guard) {
+	bounds := t.getWindow(f)
+	if bounds.start != noNode {
+		literals[0] = t.NewLiteral(bounds.start)
+	}
+	if bounds.deadline != noNode {
+		literals[1] = t.NewLiteral(bounds.deadline).Not()
+	}
+	return literals
+}
+
 func (t *Table) computeSummary(f Guard) termSummary {
 	summary := termSummary{windows: [2]window{{noNode, noNode}, {noNode, noNode}}, holdsIfAllIn: true, isComputed: true}
 	all, notAll, operands := &summary.windows[0], &summary.windows[1], t.getTermOperands(int32(f>>1))

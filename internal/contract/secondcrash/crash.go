@@ -94,12 +94,9 @@ func (c *crash) isExhausted() bool { return c.countUsedVariables().exceedsCounts
 
 func (c *crash) IsVoid() bool { return c.isExhausted() || c.cases != nil || c.needsSingleRanks }
 
-// ProposeCases accepts only a single partition, because several would multiply.
-func (c *crash) ProposeCases(partitions [][]task.Condition) {
-	if c.cases, c.needsSingleRanks = nil, len(partitions) > 0 && len(c.ranks) > 1; len(partitions) == 1 && !c.isCase {
-		c.cases = partitions[0]
-	}
-}
+func (c *crash) AcceptsCases() bool { return !c.isCase }
+
+func (c *crash) ProposeCases(cases []task.Condition) { c.cases, c.needsSingleRanks = cases, len(c.ranks) > 1 }
 
 // getID returns the trace.Call.FileID of node, or 0 if restart has created it.
 func (c *crash) getID(node fsview.Node) uint64 {

@@ -23,6 +23,8 @@ type scope struct {
 	condition guard.Guard
 	// isCase means that condition comes from crash.cases.
 	isCase bool
+	// window is explore.Domain.Window.
+	window guard.Guard
 	// reserved are the variables of the ranks that have restarted earlier.
 	reserved variableCounts
 }
@@ -41,7 +43,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	}}
 	program.Oracle = slices.Concat([]task.Phase{setCrash}, program.Oracle)
 	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
-	result, err := explore.FindClassesWithin(e.Table, program, options, explore.Domain{Condition: s.condition})
+	result, err := explore.FindClassesWithin(e.Table, program, options, explore.Domain{Condition: s.condition, Window: s.window})
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks
 	used = c.countUsedVariables()
 	mayContinue := func() bool { return err == nil && !e.HasDependentRanks && !used.exceedsCounts(c.variableCounts) }
@@ -53,7 +55,8 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	case c.cases != nil:
 		for index := 0; index < len(c.cases) && mayContinue(); index++ {
 			var needed variableCounts
-			needed, err = e.exploreScope(scope{s.ranks, e.Table.And(s.condition, guard.Guard(c.cases[index])), true, s.reserved})
+			selected := guard.Guard(c.cases[index])
+			needed, err = e.exploreScope(scope{s.ranks, e.Table.And(s.condition, selected), true, e.Table.BuildWindow(selected), s.reserved})
 			used = variableCounts{max(used.steps, needed.steps), max(used.losses, needed.losses)}
 		}
 	default:

@@ -70,9 +70,11 @@ type Crash interface {
 	DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, changes []*Change)
 	// TestLoss returns the free variable which says that one part of change is lost, unless it is durable.
 	TestLoss(change *Change, part int64) task.Condition
-	// ProposeCases receives, for each truncate of restart at a position where a scan has stopped, a partition of the first
-	// crashes by that position. It precedes DecideChanges.
-	ProposeCases(partitions [][]task.Condition)
+	// AcceptsCases reports whether ProposeCases can have an effect.
+	AcceptsCases() bool
+	// ProposeCases precedes DecideChanges if restart continues from one of many positions. cases is nil, or a partition of the
+	// first crashes that nearly decides them all.
+	ProposeCases(cases []task.Condition)
 	// IsVoid reports whether the evaluation will be repeated: by cases, or with more variables than exist.
 	IsVoid() bool
 }

@@ -104,9 +104,28 @@ func (e *evaluator) findExitCases(cases []guarded) (*decisionList, []exitCase) {
 	return d, located
 }
 
+// flattenExitCases replaces each choice in located that selects by the exits of d by its cases within the range that it has.
+func (e *evaluator) flattenExitCases(d *decisionList, located []exitCase) (flat []exitCase) {
+	for _, outer := range located {
+		count := len(flat)
+		if innerList, innerCases := e.findExitCases(listForkCases(outer.value)); innerList == d {
+			for _, inner := range innerCases {
+				if inner.start, inner.end = max(inner.start, outer.start), min(inner.end, outer.end); inner.start < inner.end {
+					flat = append(flat, inner)
+				}
+			}
+		}
+		if len(flat) == count {
+			flat = append(flat, outer)
+		}
+	}
+	return flat
+}
+
 // mergeExitCases is mergeCases for a result of findExitCases.
 func (e *evaluator) mergeExitCases(d *decisionList, located []exitCase) value {
 	var groups [][]exitCase
+	located = e.flattenExitCases(d, located)
 	indexes, end := map[any]int{}, 0
 	for position, outer := range located {
 		exits := outer.exitRange

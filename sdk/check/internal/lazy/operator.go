@@ -329,5 +329,8 @@ func (e *evaluator) sliceValue(operands []value) value {
 	if _, isTuple := sequence.(starlark.Tuple); isTuple && areStock(operands[1:]) {
 		return e.runStock(operands, e.getStockOperator("slice"), nil) // The operator does not look at the elements.
 	}
+	if (isText || getContainer(sequence) != nil) && areStock(operands[1:]) { // Whether the indexes are valid does not depend on the content.
+		e.runStock(replaceOperand(operands, 0, e.getSample(sequence)), e.getStockOperator("slice"), nil)
+	}
 	return e.applyPure("slice", operands, e.getStockOperator("slice"))
 }

@@ -103,6 +103,7 @@ func (e *evaluator) writeFile(handle *fileHandle, offset int64, written value) v
 
 func (e *evaluator) callTruncate(arguments []value) value {
 	handle, size := e.requireHandle(arguments[0], true), e.mergeOffsets(arguments[1])
+	e.logPosition(arguments[1])
 	versions, changed := e.call.Overlay.listVersions(handle.file), edit{start: size, end: size, isTruncate: true}
 	e.changeContent(handle.file, versions, changed, func(content *text, isTruncated condition) *text {
 		return e.truncateText(content, isTruncated, size)
@@ -126,9 +127,6 @@ func (e *evaluator) mergeOffsets(argument value) number {
 		return offset
 	}
 	if offset := e.encodeExits(cases); offset != nil {
-		if e.restart.log != nil {
-			e.logScannedSize(*offset)
-		}
 		return *offset
 	}
 	stops := map[int64][]condition{}

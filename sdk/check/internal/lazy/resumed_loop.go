@@ -15,13 +15,12 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 		return nil
 	}
 	var longest starlark.Indexable
-	starts := map[int][]condition{}
 	for _, current := range cases {
 		sequence, isIndexable := current.value.(starlark.Indexable)
 		if _, isIterable := current.value.(starlark.Iterable); !isIndexable || !isIterable || !isStock(sequence) {
 			return nil
 		}
-		if starts[sequence.Len()] = append(starts[sequence.Len()], current.condition); longest == nil || sequence.Len() > longest.Len() {
+		if longest == nil || sequence.Len() > longest.Len() {
 			longest = sequence
 		}
 	}
@@ -37,11 +36,14 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 			}
 		}
 	}
+	e.logPosition(iterable)
 	var entries []guarded
-	isPresent := never
+	truths := slices.Clone(cases)
 	for index := range longest.Len() {
-		isPresent = e.Unite(append(slices.Clip(starts[longest.Len()-index]), isPresent)...)
-		entries = append(entries, guarded{isPresent, longest.Index(index)})
+		for position, current := range cases {
+			truths[position].value = starlark.Bool(starlark.Len(current.value) >= longest.Len()-index)
+		}
+		entries = append(entries, guarded{e.getTruth(e.mergeCases(truths)), longest.Index(index)})
 	}
 	return e.newList(entries)
 }

@@ -19,7 +19,7 @@ type changeLog struct {
 	// files lists the keys of edits in the order of their first change.
 	files []fsview.Node
 	edits map[fsview.Node][]loggedEdit
-	// partitions is the argument of changelog.Crash.ProposeCases.
+	// partitions holds one partition of the first crashes per call of logPosition.
 	partitions [][]condition
 }
 
@@ -93,22 +93,6 @@ func (e *evaluator) changeEntries(removed fsview.Node, entries ...link) {
 	e.logChange(change)
 }
 
-// sizesPerCase is the number of sizes of a truncate that one case of logScannedSize has.
-const sizesPerCase = 2
-
-// logScannedSize precedes a truncate to the position at which a scan has stopped. After a second crash, each record would depend
-// on the validity of all earlier ones, and a later scan would have to prove at each record that the truncate has spared it.
-func (e *evaluator) logScannedSize(size number) {
-	var partition []condition
-	values, isAbove := size.listValues(), always
-	for index := sizesPerCase; index < len(values); index += sizesPerCase {
-		partition, isAbove = append(partition, e.And(isAbove, size.testAtLeast(values[index]).Not())), size.testAtLeast(values[index])
-	}
-	if partition != nil {
-		e.restart.log.partitions = append(e.restart.log.partitions, append(partition, isAbove))
-	}
-}
-
 // logEdit adds a change of file, whose size was oldLength, to the content snapshot.
 func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, snapshot *text) {
 	log := e.restart.log
@@ -147,7 +131,9 @@ func (e *evaluator) crashRestart() {
 	r, overlay := e.restart, e.call.Overlay
 	log := r.log
 	r.log, r.isRemoved = nil, map[string]condition{}
-	r.Crash.ProposeCases(log.partitions)
+	if log.partitions != nil {
+		r.Crash.ProposeCases(e.selectCases(log.partitions))
+	}
 	e.endFlowIf(r.Crash.IsVoid())
 	r.Crash.DecideChanges(e.Symbolic, e.call.View.FileSystem, log.changes)
 	e.chargeWork(forkWork * len(log.changes))

@@ -1,0 +1,34 @@
+package lifecycle
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Each restart continues from one of five positions, and so is evaluated by cases.
+func TestCasesOfRestartIncludeEveryRealOutcome(t *testing.T) {
+	t.Parallel()
+	const run = `    for index in range(4 * rank):
+        io.write(file, 200 * index, "A")
+        if index % 2 == 1:
+            io.fsync(file)`
+	const scan = `    position = 0
+    while position < 4 and io.holds("/a", 200 * position, "A"):
+        position += 1
+    `
+	for name, restart := range map[string]string{
+		"truncate":             `io.truncate(file, 150 * position)`,
+		"conditional truncate": `if io.holds("/a", 600, "0"): io.truncate(file, 150 * position)`,
+		"write":                `io.write(file, 170 * position, "mmmm")`,
+		"resumed loop":         `for index in range(position, 4): io.write(file, 200 * index, "m")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(2) {
+				if _, pairCount := compareOutcomes(t, fmt.Sprintf(outcomeSource, run, scan+restart), seed); pairCount == 0 {
+					t.Errorf("seed %d has more than %d pairs of crashes, expected an enumeration", seed, *pairLimit)
+				}
+			}
+		})
+	}
+}
