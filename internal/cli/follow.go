@@ -21,7 +21,7 @@ const interruptedReportTimeout = 10 * time.Second
 
 // readBaseline gives output the reports of --baseline-batch.
 func readBaseline(command *cobra.Command, output *reporter) error {
-	if output.flags.baselineBatch == "" {
+	if output.flags.baselineBatch.Batch == "" {
 		return nil
 	}
 	cluster, err := openCluster(command)
@@ -29,7 +29,7 @@ func readBaseline(command *cobra.Command, output *reporter) error {
 		return err
 	}
 	defer cluster.Close()
-	list, err := cluster.GetJobs(command.Context(), api.JobQuery{JobSelection: api.JobSelection{Batch: output.flags.baselineBatch}})
+	list, err := cluster.GetJobs(command.Context(), api.JobQuery{JobSelection: output.flags.baselineBatch})
 	if err != nil {
 		return fmt.Errorf("--baseline-batch: %w", err)
 	}
@@ -37,6 +37,7 @@ func readBaseline(command *cobra.Command, output *reporter) error {
 	for _, earlier := range omitReplacedJobs(io.Discard, list.Jobs, nil) {
 		output.baseline = append(output.baseline, earlier.Report)
 	}
+	output.baselineName = render.FormatBaselineName(output.flags.baselineBatch.Batch, output.flags.baselineBatch.Developer, output.baseline)
 	return nil
 }
 
@@ -103,7 +104,11 @@ func printNextCommand(output *reporter, status report.Status, prefix string) {
 // reportJobs follows the jobs of output if isWaiting, and then reports them.
 func (c *connection) reportJobs(ctx context.Context, output *reporter, isWaiting bool) error {
 	flags := formatOptionalFlag("config", c.configFlag)
-	origin := jobOrigin{c, flags, func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) }}
+	origin := jobOrigin{
+		blobs: c, replayFlags: flags,
+		describeWitnessCommand:  func(jobID string) string { return render.FormatDownloadCommand(jobID, flags...) },
+		describeContinueCommand: func(jobID string) string { return render.FormatContinueCommand(jobID, flags...) },
+	}
 	if isWaiting {
 		if err := c.followJobs(ctx, output, origin); err != nil {
 			if output.addErrors(err); ctx.Err() == nil {

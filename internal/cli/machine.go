@@ -2,7 +2,9 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
@@ -28,9 +30,16 @@ func openMachine(config local.Config, confinement sandboxFlags) (_ *machine, err
 }
 
 func (m *machine) getOrigin(targetPath string) jobOrigin {
-	return jobOrigin{m, formatOptionalFlag("target", targetPath), func(string) string {
-		return "# repeat this command with --witness-directory " + render.DefaultWitnessDirectory + ", then:"
-	}}
+	return jobOrigin{
+		blobs: m, replayFlags: formatOptionalFlag("target", targetPath),
+		describeWitnessCommand: func(string) string {
+			return "# repeat this command with --witness-directory " + render.DefaultWitnessDirectory + ", then:"
+		},
+		describeContinueCommand: func(string) string {
+			return fmt.Sprintf("# repeat this command with a higher --run-budget, such as %d; on a cluster: crashcut continue JOB",
+				defaultBudgetFactor*explore.DefaultRunBudget)
+		},
+	}
 }
 
 func (m *machine) exploreSources(output *reporter, preparer input.Preparer, sources []input.Source, parallelism int) {

@@ -41,6 +41,8 @@ type jobOrigin struct {
 	replayFlags []string
 	// describeWitnessCommand says how to get the witnesses of a job without --witness-directory.
 	describeWitnessCommand func(jobID string) string
+	// describeContinueCommand says how to raise the run budget of a job.
+	describeContinueCommand func(jobID string) string
 }
 
 // formatOptionalFlag returns the arguments that set a flag, or none if value is empty.
@@ -56,16 +58,14 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	r.endRun()
 	jobs := slices.DeleteFunc(r.getJobs(), func(current api.Job) bool { return current.Report.Status == "" })
 	batch := r.newBatch(origin)
-	batch.RequiresComplete = r.flags.requiresComplete
 	for _, current := range jobs {
 		batch.Reports = append(batch.Reports, current.Report)
-		r.status = combineStatuses(r.status, verdictStatuses[r.risks.GetVerdict(current.Report)])
-		if r.flags.requiresComplete && current.Report.Coverage.HasKind(report.ScheduleBound) {
-			r.status = combineStatuses(r.status, exitIncomplete)
-		}
 	}
 	if batch.Causes = triage.GroupCauses(batch.Reports); r.baseline != nil {
 		batch.Causes = triage.CompareBatches(r.baseline, batch.Reports)
+	}
+	for _, jobReport := range batch.Reports {
+		r.status = combineStatuses(r.status, verdictStatuses[batch.GetGateVerdict(jobReport)])
 	}
 	for _, note := range r.risks.ListNotes(batch.Reports) {
 		fmt.Fprintln(r, "crashcut: note:", terminal.EscapeLines(note))

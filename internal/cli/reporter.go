@@ -20,9 +20,10 @@ import (
 
 // reportFlags are the flags of the commands that print reports.
 type reportFlags struct {
-	isJSON, isQuiet, failsFast, requiresComplete                   bool
+	isJSON, isQuiet, failsFast, hasDetails                         bool
+	gate                                                           render.Gate
 	witnessDirectory, junitPath, htmlPath, risksPath, baselinePath string
-	baselineBatch                                                  string
+	baselineBatch                                                  api.JobSelection
 	timeout                                                        time.Duration
 }
 
@@ -30,14 +31,17 @@ func (f *reportFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object per job per line")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "show no progress")
-	flags.BoolVar(&f.requiresComplete, "require-complete", false, "exit with 3 if a job is BOUNDED")
+	flags.BoolVar(&f.hasDetails, "details", false, "print every finding of every job, instead of each cause once")
+	flags.StringSliceVar(&f.gate.FailOn, "fail-on", nil, "`new`: exit with 1 only for a finding that the baseline does not have")
+	flags.BoolVar(&f.gate.RequiresComplete, "require-complete", false, "exit with 3 if a job is BOUNDED")
 	flags.StringVar(&f.witnessDirectory, "witness-directory", "", "write NAME.FINDING_ID.witness for each finding to `DIR`")
 	flags.StringVar(&f.junitPath, "junit", "", "also write JUnit XML to `FILE`")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a self-contained web page with timelines to `FILE`")
 	flags.StringVar(&f.risksPath, "accepted-risks", "", "`FILE` of orderings to assume, one 'RULE YYYY-MM-DD REASON' per line")
 	flags.StringVar(&f.baselinePath, "baseline", "", "mark findings as new, known or fixed against the --json output in `FILE`")
 	if flags.Lookup("config") != nil {
-		flags.StringVar(&f.baselineBatch, "baseline-batch", "", "the same against the earlier batch `NAME`")
+		flags.StringVar(&f.baselineBatch.Batch, "baseline-batch", "", "the same against the earlier batch `NAME`")
+		flags.StringVar(&f.baselineBatch.Developer, "baseline-developer", "", "the owner of --baseline-batch, by `NAME` (default: you)")
 		command.MarkFlagsMutuallyExclusive("baseline", "baseline-batch")
 	}
 }
@@ -63,7 +67,8 @@ type reporter struct {
 	// developerFlag is the value of --developer, or empty.
 	developerFlag string
 	// baseline is nil if there is no earlier batch.
-	baseline []report.Report
+	baseline     []report.Report
+	baselineName string
 	// witnessOwners maps a witness file name to a job ID. writeReports sets it before it writes witnesses.
 	witnessOwners map[string]string
 	// isSubmission is whether the command is submit, and printedJobIDs has the jobs that streamReport has printed.
@@ -96,7 +101,13 @@ func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 	if flags.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %s; expected a positive duration", flags.timeout)
 	}
-	var err error
+	if flags.baselineBatch.Batch == "" && flags.baselineBatch.Developer != "" {
+		return nil, errors.New("--baseline-developer needs --baseline-batch")
+	}
+	err := flags.gate.Validate(flags.baselinePath != "" || flags.baselineBatch.Batch != "")
+	if err != nil {
+		return nil, err
+	}
 	if flags.risksPath != "" {
 		if r.risks, err = triage.ReadRisks(flags.risksPath, time.Now()); err != nil {
 			return nil, err
@@ -107,7 +118,7 @@ func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.baseline = append([]report.Report{}, earlier...)
+		r.baseline, r.baselineName = append([]report.Report{}, earlier...), render.FormatBaselineName(flags.baselinePath, "", earlier)
 	}
 	if err := readBaseline(command, r); err != nil {
 		return nil, err
@@ -166,9 +177,18 @@ func (r *reporter) observeJob(index int, current api.Job) {
 	if r.progress != nil {
 		r.progress.Update(index, current.Report)
 	}
-	if r.flags.failsFast && r.risks.HasUnacceptedFinding(current.Report) {
+	if r.flags.failsFast && r.hasFailingFinding(current.Report) {
 		r.stop(fmt.Errorf("%w by --fail-fast, after a finding in %s", errStopped, current.Report.Name))
 	}
+}
+
+// hasFailingFinding reports whether jobReport has a finding that gives the exit status 1.
+func (r *reporter) hasFailingFinding(jobReport report.Report) bool {
+	if !r.risks.HasUnacceptedFinding(jobReport) {
+		return false
+	}
+	batch := render.Batch{Gate: r.flags.gate, Risks: r.risks, Causes: triage.CompareBatches(r.baseline, []report.Report{jobReport})}
+	return batch.GetGateVerdict(jobReport) == report.VerdictFailed
 }
 
 // addErrors prints errors that do not stop the command, and raises its exit status.

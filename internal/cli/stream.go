@@ -10,8 +10,8 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
-// canStream reports whether each job can be printed as soon as it is final. The comparison with a baseline, and the
-// witness file names of jobs with equal names, depend on the whole batch.
+// canStream reports whether each job can be printed as soon as it is final. The text by cause, the comparison with a baseline,
+// and the witness file names of jobs with equal names, depend on the whole batch.
 func (r *reporter) canStream() bool {
 	names := map[string]bool{}
 	for _, current := range r.getJobs() {
@@ -21,7 +21,7 @@ func (r *reporter) canStream() bool {
 			names[current.Report.Name] = true
 		}
 	}
-	return r.isSubmission && r.baseline == nil && len(names) > 1
+	return r.isSubmission && (r.flags.isJSON || r.flags.hasDetails) && r.baseline == nil && len(names) > 1
 }
 
 // streamReports prints the final jobs that it has not printed. JSON lines keep the order of the inputs, by which
@@ -61,7 +61,10 @@ func (r *reporter) newBatch(origin jobOrigin) render.Batch {
 	getReplayCommand := func(jobReport report.Report, finding report.Finding) string {
 		return r.formatReplayCommand(origin, jobReport, finding)
 	}
-	return render.Batch{Risks: r.risks, PrintedJobIDs: r.printedJobIDs, GetReplayCommand: getReplayCommand}
+	return render.Batch{
+		Gate: r.flags.gate, HasDetails: r.flags.hasDetails, BaselineName: r.baselineName, Risks: r.risks, PrintedJobIDs: r.printedJobIDs,
+		GetReplayCommand: getReplayCommand, GetContinueCommand: origin.describeContinueCommand,
+	}
 }
 
 func (r *reporter) hasColor() bool { return render.IsTerminal(r.stdout) && os.Getenv("NO_COLOR") == "" }

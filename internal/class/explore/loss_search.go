@@ -29,11 +29,11 @@ const (
 var levelCoverage = [...]task.Coverage{
 	losssearch.SchedulePrefixes: {
 		Kind: "schedule_search_level",
-		Text: "lost operations searched past the run budget, at all crash points of the recorded schedule (0: kills; -1: incomplete)",
+		Text: "past the run budget, the search of the recorded order of events has covered",
 	},
 	losssearch.AllCuts: {
 		Kind: string(report.SearchLevel),
-		Text: "lost operations searched past the run budget, at all cuts (0: kills; -1: incomplete)",
+		Text: "past the run budget, the search of all cuts has covered",
 	},
 }
 

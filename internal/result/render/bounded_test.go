@@ -15,7 +15,7 @@ func TestBoundedJobStatesItsBound(t *testing.T) {
 	bounded.States = report.States{Total: count, Passed: count}
 	bounded.AddCoverage(report.CoverageEntry{Kind: trace.ScheduleBound, Text: "up to 2 preemptions"})
 	for _, requiresComplete := range []bool{false, true} {
-		batch := Batch{Reports: []report.Report{bounded}, RequiresComplete: requiresComplete}
+		batch := Batch{Reports: []report.Report{bounded}, Gate: Gate{RequiresComplete: requiresComplete}}
 		var text, junit strings.Builder
 		const expected = "BOUNDED queue: all 8 crash states pass; up to 2 preemptions\n"
 		if err := WriteText(&text, batch, false); err != nil || !strings.HasPrefix(text.String(), expected) {

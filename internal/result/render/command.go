@@ -13,6 +13,11 @@ func FormatDownloadCommand(jobID string, flags ...string) string {
 	return appendFlags("crashcut report "+QuoteArgument(jobID)+" --witness-directory "+DefaultWitnessDirectory, flags)
 }
 
+// FormatContinueCommand returns the command that raises the budget of a job on a cluster.
+func FormatContinueCommand(jobID string, flags ...string) string {
+	return appendFlags("crashcut continue "+QuoteArgument(jobID), flags)
+}
+
 // FormatReplayCommand returns the command that replays a witness.
 func FormatReplayCommand(witnessPath string, flags ...string) string {
 	return appendFlags("crashcut replay "+QuoteArgument(witnessPath), flags)

@@ -69,13 +69,24 @@ func describeRestart(restart *report.Restart) string {
 	return text + ", with a power loss as the second crash"
 }
 
+// describeLossLevel returns the crashes that a search has covered if it is complete up to level lost operations.
+func describeLossLevel(level int) string {
+	switch {
+	case level < 0:
+		return "only some process kills"
+	case level == 0:
+		return "every process kill"
+	}
+	return "every crash with up to " + FormatQuantity(level, "lost operation")
+}
+
 func formatCoverageEntry(entry report.CoverageEntry) string {
 	var values []string
 	if entry.Count != 0 {
 		values = append(values, strconv.FormatInt(entry.Count, 10))
 	}
 	if entry.Level != nil {
-		values = append(values, strconv.Itoa(*entry.Level))
+		values = append(values, describeLossLevel(*entry.Level))
 	}
 	if items := formatList(entry.Items, maximumListedItems); items != "" && len(values) > 0 {
 		values[len(values)-1] += " (" + items + ")"

@@ -11,15 +11,13 @@ import (
 	"lakemoor.example/crashcut/internal/result/triage"
 )
 
-const (
-	maximumListedFiles = 5
-	maximumListedJobs  = 3
-)
-
 // Batch is a set of reports with the context in which they are shown.
 type Batch struct {
-	// RequiresComplete is the value of --require-complete.
-	RequiresComplete bool
+	Gate
+	// HasDetails is the value of --details.
+	HasDetails bool
+	// BaselineName names the earlier batch to which the marks of Causes refer.
+	BaselineName string
 	// PrintedJobIDs has the jobs that are already on standard output.
 	PrintedJobIDs map[string]bool
 	Reports       []report.Report
@@ -27,6 +25,8 @@ type Batch struct {
 	Risks         triage.Risks
 	// GetReplayCommand returns the instruction that reproduces a finding.
 	GetReplayCommand func(jobReport report.Report, finding report.Finding) string
+	// GetContinueCommand returns the instruction that raises the budget of a job.
+	GetContinueCommand func(jobID string) string
 }
 
 // Field is one labelled statement about a finding. Text may have several lines.
@@ -109,7 +109,7 @@ func DescribeUnexplorable(entry report.Unexplorable) string {
 }
 
 // DescribeLimits returns why states of a job have no verdict.
-func DescribeLimits(jobReport report.Report) []Field {
+func (b Batch) DescribeLimits(jobReport report.Report) []Field {
 	var fields []Field
 	if jobReport.Error != "" {
 		fields = append(fields, Field{"Reason", jobReport.Error})
@@ -126,17 +126,39 @@ func DescribeLimits(jobReport report.Report) []Field {
 			Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."},
 		)
 	}
+	if b.GetContinueCommand != nil && jobReport.Status == report.Complete && hasReachedRunBudget(jobReport) {
+		fields = append(fields, Field{"Continue", "The run budget has ended the search. To raise it:\n" + b.GetContinueCommand(jobReport.JobID)})
+	}
 	return fields
+}
+
+func hasReachedRunBudget(jobReport report.Report) bool {
+	return slices.ContainsFunc(jobReport.Unexplorable, report.Unexplorable.NamesRunBudget)
 }
 
 // GetTags returns the layer of a finding of the job jobName, its change since the earlier batch, and whether it is accepted.
 func (b Batch) GetTags(jobName string, finding report.Finding) []string {
+	return b.formatTags(finding.ID, finding.Layer, b.GetChange(jobName, finding.ID))
+}
+
+// GetChange returns the mark of a finding of the job jobName, or "" if there is no earlier batch.
+func (b Batch) GetChange(jobName, findingID string) triage.Change {
 	for _, cause := range b.Causes {
-		if slices.Contains(cause.ListFindingIDs(jobName), finding.ID) {
-			return b.formatTags(finding.ID, finding.Layer, cause.Change)
+		if slices.Contains(cause.ListFindingIDs(jobName), findingID) {
+			return cause.Change
 		}
 	}
-	return b.formatTags(finding.ID, finding.Layer, "")
+	return ""
+}
+
+// ListChanges returns the distinct marks of the causes that the job jobName has or had.
+func (b Batch) ListChanges(jobName string) (changes []triage.Change) {
+	for _, cause := range b.Causes {
+		if cause.Change != "" && slices.Contains(cause.Jobs, jobName) {
+			changes = append(changes, cause.Change)
+		}
+	}
+	return slices.Compact(changes)
 }
 
 func (b Batch) formatTags(findingID, layer string, change triage.Change) []string {
@@ -176,7 +198,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	if finding.IsOfSuite() {
 		add("Workload", EscapeText(finding.Workload.Name)+", the smallest that fails; --witness-directory saves its script")
 	}
-	add("Files", EscapeText(formatList(finding.Files, maximumListedFiles)))
+	add("Files", wrapList(finding.Files))
 	add("Damage", strings.TrimSpace(finding.Message))
 	add(ExpectedLabel, finding.Expected)
 	add(RecoveredLabel, finding.Recovered)
@@ -219,7 +241,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	case slices.Contains(missing, assumption.None):
 		add("Not accepted", "no ordering assumption was found that excludes this finding")
 	case len(missing) > 0:
-		add("Not accepted", "no rule assumes "+formatList(missing, maximumListedFiles))
+		add("Not accepted", "no rule assumes "+formatList(missing, maximumListedItems))
 	}
 	if b.GetReplayCommand != nil {
 		add("Replay", b.GetReplayCommand(jobReport, finding))

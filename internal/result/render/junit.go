@@ -1,7 +1,6 @@
 package render
 
 import (
-	"cmp"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -43,7 +42,7 @@ func WriteJUnit(output io.Writer, batch Batch) error {
 	suite := junitSuite{Name: "crashcut", Tests: len(batch.Reports)}
 	names := assignCaseNames(batch.Reports)
 	for index, jobReport := range batch.Reports {
-		verdict := batch.Risks.GetVerdict(jobReport)
+		verdict := batch.GetGateVerdict(jobReport)
 		testCase := junitCase{Name: names[index], ClassName: "crashcut", Time: float64(int64(jobReport.Statistics.CPUSeconds*1000)) / 1000}
 		problem := &junitProblem{Message: DescribeJob(jobReport), Type: string(verdict), Text: formatJob(batch, jobReport)}
 		switch verdict {
@@ -59,10 +58,6 @@ func WriteJUnit(output io.Writer, batch Batch) error {
 		case report.VerdictBounded:
 			testCase.Output = problem.Text
 		case report.VerdictPassed:
-		}
-		if batch.RequiresComplete && jobReport.Coverage.HasKind(report.ScheduleBound) && cmp.Or(testCase.Failure, testCase.Error) == nil {
-			testCase.Error = problem
-			suite.Errors++
 		}
 		suite.Cases = append(suite.Cases, testCase)
 	}

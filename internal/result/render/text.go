@@ -10,7 +10,11 @@ import (
 	"lakemoor.example/crashcut/internal/result/triage"
 )
 
-const labelWidth = 15
+const (
+	labelWidth = 15
+	// listWidth is the number of bytes after which a list continues on the next line.
+	listWidth = 100
+)
 
 // The SGR parameters of a terminal.
 const (
@@ -33,10 +37,21 @@ type textWriter struct {
 	mergesCoverage bool
 }
 
-// WriteText prints one line for each job that passed, then the other jobs in full, then a summary
-// if there are several jobs or an earlier batch.
+// WriteText prints a single job in full. Of several jobs, it prints each cause once, then a line per job, then the totals.
+// With batch.HasDetails, it prints the passed jobs, the others in full, the totals, and a list of the causes.
 func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 	w := textWriter{batch: batch, hasColor: hasColor, mergesCoverage: len(batch.Reports) > 1}
+	if len(batch.Reports) > 1 && !batch.HasDetails {
+		w.writeByCause()
+	} else {
+		w.writeByJob()
+	}
+	_, err := io.WriteString(output, w.String())
+	return err
+}
+
+func (w *textWriter) writeByJob() {
+	batch := w.batch
 	var others []report.Report
 	for _, jobReport := range batch.Reports {
 		if batch.PrintedJobIDs[jobReport.JobID] {
@@ -54,10 +69,11 @@ func WriteText(output io.Writer, batch Batch, hasColor bool) error {
 	}
 	hasChanges := slices.ContainsFunc(batch.Causes, func(cause triage.Cause) bool { return cause.Change != "" })
 	if len(batch.Reports) > 1 || hasChanges {
-		w.writeSummary()
+		w.writeTotals()
+		for _, cause := range batch.Causes {
+			w.writeCause(cause)
+		}
 	}
-	_, err := io.WriteString(output, w.String())
-	return err
 }
 
 // WriteJobText prints one job of a batch of several, ahead of WriteText.
@@ -97,7 +113,8 @@ func (w *textWriter) applyStyle(style, text string) string {
 	return "\x1b[" + style + "m" + text + "\x1b[0m"
 }
 
-func (w *textWriter) writeJob(jobReport report.Report) {
+// writeJobStatus prints all of a job but its findings.
+func (w *textWriter) writeJobStatus(jobReport report.Report) {
 	verdict := w.batch.Risks.GetVerdict(jobReport)
 	fmt.Fprintf(
 		w,
@@ -107,11 +124,15 @@ func (w *textWriter) writeJob(jobReport report.Report) {
 		DescribeJob(jobReport),
 	)
 	w.WriteString(FormatFields(DescribeReuse(jobReport)))
-	w.WriteString(FormatFields(DescribeLimits(jobReport)))
+	w.WriteString(FormatFields(w.batch.DescribeLimits(jobReport)))
 	if w.mergesCoverage {
 		jobReport.Coverage = selectCheckCoverage(jobReport.Coverage)
 	}
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
+}
+
+func (w *textWriter) writeJob(jobReport report.Report) {
+	w.writeJobStatus(jobReport)
 	if len(jobReport.Findings) > 0 && jobReport.Findings[0].IsOfSuite() {
 		w.writeSuiteFindings(jobReport)
 		return
@@ -132,36 +153,29 @@ func (w *textWriter) writeHeading(findingID string, tags []string, title string)
 	fmt.Fprintf(w, "  %s\n", w.applyStyle(styleBold, EscapeText(heading)))
 }
 
-func (w *textWriter) writeSummary() {
+func (w *textWriter) writeTotals() {
 	w.startParagraph()
 	fmt.Fprintln(w, w.applyStyle(styleBold, w.batch.DescribeVerdicts()))
+	w.WriteString(FormatFields([]Field{{"Build", wrapList(w.batch.ListLabels())}, {"Baseline", w.batch.BaselineName}}))
 	if w.mergesCoverage {
 		w.WriteString(FormatFields(describeBatchCoverage(w.batch.Reports)))
 	}
-	for _, cause := range w.batch.Causes {
-		w.writeHeading(cause.ID, w.batch.GetCauseTags(cause), cause.Title)
-		fmt.Fprintf(w, "      %s\n", EscapeText(DescribeJobs(cause)))
-	}
 }
 
-// GetCauseTags is GetTags for a cause, which is accepted only if all its findings are.
-func (b Batch) GetCauseTags(cause triage.Cause) []string {
-	index := slices.IndexFunc(cause.FindingIDs, func(id string) bool { return !b.isAccepted(id) })
-	return b.formatTags(cause.FindingIDs[max(0, index)], cause.Layer, cause.Change)
-}
-
-// DescribeJobs returns the jobs that have, or had, a cause.
-func DescribeJobs(cause triage.Cause) string {
-	preposition := "in"
-	if cause.IsEarlier {
-		preposition = "was in"
+// wrapList returns all items, escaped and separated by commas, in lines of about listWidth bytes.
+func wrapList(items []string) string {
+	var text strings.Builder
+	lineStart := 0
+	for index, item := range items {
+		switch {
+		case index == 0:
+		case text.Len()-lineStart+len(item) > listWidth:
+			text.WriteString(",\n")
+			lineStart = text.Len()
+		default:
+			text.WriteString(", ")
+		}
+		text.WriteString(EscapeText(item))
 	}
-	text := fmt.Sprintf("%s %s: %s", preposition, FormatQuantity(len(cause.Jobs), "job"), formatList(cause.Jobs, maximumListedJobs))
-	if len(cause.FindingIDs) > 1 {
-		text += "; the same code site as " + formatList(cause.FindingIDs[1:], maximumListedJobs)
-	}
-	if cause.Reason != "" {
-		text += "; " + cause.Reason
-	}
-	return text
+	return text.String()
 }

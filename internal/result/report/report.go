@@ -1,7 +1,10 @@
 // Package report holds the result of a job and the rule by which partial results add up.
 package report
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Status is the state of a job.
 type Status string
@@ -207,6 +210,11 @@ const TallyBudgetReason = "tally budget"
 
 // MayHideFindings reports whether the states may fail for a cause that no finding names.
 func (u Unexplorable) MayHideFindings() bool { return u.Reason != TallyBudgetReason }
+
+// NamesRunBudget reports whether Reason or Source says that --run-budget is the limit.
+func (u Unexplorable) NamesRunBudget() bool {
+	return strings.Contains(u.Reason, "(run budget)") || strings.HasPrefix(u.Source, "--run-budget")
+}
 
 // Statistics measures work. Unlike the rest of a summary, it may differ between reruns.
 type Statistics struct {

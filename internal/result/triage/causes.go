@@ -30,7 +30,7 @@ func compareChanges(a, b Change) int {
 
 // Cause is the findings of a batch that have one cause ID and one Change.
 type Cause struct {
-	// ID is the first of FindingIDs, which is sorted. Layer and Title are those of that finding.
+	// ID, Layer and Title are those of the finding of Occurrences[0]. FindingIDs is sorted.
 	ID         string   `json:"id"`
 	FindingIDs []string `json:"finding_ids"`
 	CauseID    string   `json:"cause_id"`
@@ -44,23 +44,37 @@ type Cause struct {
 	// Jobs has the sorted names of the jobs with the findings.
 	Jobs []string `json:"jobs"`
 
-	occurrences []occurrence
+	// Occurrences has the finding with the simplest witness first.
+	Occurrences []Occurrence `json:"-"`
 }
 
-// occurrence is a finding of the job at jobIndex in its batch.
-type occurrence struct {
-	jobIndex           int
-	jobName, findingID string
+// Occurrence is a finding of the job at JobIndex in its batch.
+type Occurrence struct {
+	JobIndex int
+	JobName  string
+	Finding  *report.Finding
 }
 
 // ListFindingIDs returns the IDs that the cause has in the jobs called jobName.
 func (c Cause) ListFindingIDs(jobName string) (ids []string) {
-	for _, entry := range c.occurrences {
-		if entry.jobName == jobName {
-			ids = append(ids, entry.findingID)
+	for _, entry := range c.Occurrences {
+		if entry.JobName == jobName {
+			ids = append(ids, entry.Finding.ID)
 		}
 	}
 	return ids
+}
+
+// compareWitnesses prefers one crash to two, then a tested fix, then few lost operations, and then few processes.
+func compareWitnesses(a, b Occurrence) int {
+	getRank := func(finding *report.Finding) []int64 {
+		crash, untestedCount := cmp.Or(finding.Crash, &report.Crash{}), int64(1)
+		if finding.IsFixVerified {
+			untestedCount = 0
+		}
+		return []int64{int64(finding.GetRestartCount()), untestedCount, crash.GetLostCount(), int64(len(crash.Cut))}
+	}
+	return cmp.Or(slices.Compare(getRank(a.Finding), getRank(b.Finding)), strings.Compare(a.Finding.ID, b.Finding.ID))
 }
 
 // GroupCauses returns the causes of a batch, the most widespread first.
@@ -117,19 +131,16 @@ func HasAllFindings(jobReport report.Report) bool {
 func collectCauses(reports []report.Report, classify func(report.Report, report.Finding) (_ Change, reason string)) []Cause {
 	causes := map[[2]string]Cause{}
 	for jobIndex, jobReport := range reports {
-		for _, finding := range jobReport.Findings {
+		for findingIndex, finding := range jobReport.Findings {
 			change, reason := classify(jobReport, finding)
 			key := [2]string{finding.GetCauseID(), string(change)}
 			cause, exists := causes[key]
-			if !exists || finding.ID < cause.ID {
-				cause.ID, cause.CauseID, cause.Layer, cause.Title, cause.Change = finding.ID, key[0], finding.Layer, finding.Title, change
-			}
-			if !exists || cause.occurrences[len(cause.occurrences)-1].jobIndex != jobIndex {
+			if !exists || cause.Occurrences[len(cause.Occurrences)-1].JobIndex != jobIndex {
 				cause.Jobs = append(cause.Jobs, jobReport.Name)
 			}
+			cause.CauseID, cause.Change = key[0], change
 			cause.Reason, cause.FindingIDs = cmp.Or(cause.Reason, reason), append(cause.FindingIDs, finding.ID)
-			entry := occurrence{jobIndex, jobReport.Name, finding.ID}
-			cause.occurrences = append(cause.occurrences, entry)
+			cause.Occurrences = append(cause.Occurrences, Occurrence{jobIndex, jobReport.Name, &jobReport.Findings[findingIndex]})
 			causes[key] = cause
 		}
 	}
@@ -140,7 +151,11 @@ func sortCauses(causes []Cause) []Cause {
 	for index, cause := range causes {
 		slices.Sort(cause.Jobs)
 		slices.Sort(cause.FindingIDs)
-		causes[index].FindingIDs = slices.Compact(cause.FindingIDs)
+		slices.SortStableFunc(cause.Occurrences, compareWitnesses)
+		simplest := cause.Occurrences[0].Finding
+		cause.ID, cause.Layer, cause.Title = simplest.ID, simplest.Layer, simplest.Title
+		cause.FindingIDs = slices.Compact(cause.FindingIDs)
+		causes[index] = cause
 	}
 	return slices.SortedFunc(slices.Values(causes), func(a, b Cause) int {
 		return cmp.Or(

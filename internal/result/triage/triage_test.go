@@ -61,7 +61,7 @@ func TestCompareBatches(t *testing.T) {
 	}
 	actual := CompareBatches(earlier, current)
 	for index := range actual {
-		actual[index].FindingIDs, actual[index].CauseID, actual[index].occurrences = nil, "", nil
+		actual[index].FindingIDs, actual[index].CauseID, actual[index].Occurrences = nil, "", nil
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("causes = %+v\nexpected %+v", actual, expected)

@@ -1,0 +1,63 @@
+package render
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+)
+
+// Gate holds the flags that change an exit status and a JUnit result, but no verdict.
+type Gate struct {
+	// RequiresComplete is the value of --require-complete, and FailOn that of --fail-on.
+	RequiresComplete bool
+	FailOn           []string
+}
+
+// FailOnNew is the value of --fail-on with which a known finding is no failure.
+const FailOnNew = "new"
+
+// Validate returns an error for an unknown value of --fail-on, and for one that needs a baseline unless hasBaseline.
+func (g Gate) Validate(hasBaseline bool) error {
+	for _, value := range g.FailOn {
+		switch {
+		case value != FailOnNew:
+			return fmt.Errorf("--fail-on is %q; expected %s", value, FailOnNew)
+		case !hasBaseline:
+			return fmt.Errorf("--fail-on %s needs --baseline or --baseline-batch", value)
+		}
+	}
+	return nil
+}
+
+// GetGateVerdict returns the verdict whose exit status and JUnit result the job gets.
+func (b Batch) GetGateVerdict(jobReport report.Report) report.Verdict {
+	verdict := b.Risks.GetVerdict(jobReport)
+	if verdict == report.VerdictFailed && len(jobReport.Findings) > 0 && slices.Contains(b.FailOn, FailOnNew) {
+		verdict = b.getNewFindingVerdict(jobReport)
+	}
+	isFailure := verdict == report.VerdictFailed || verdict == report.VerdictError
+	if !isFailure && b.RequiresComplete && jobReport.Coverage.HasKind(report.ScheduleBound) {
+		return report.VerdictUnknown
+	}
+	return verdict
+}
+
+// getNewFindingVerdict treats known findings as accepted. A finding that may be new, or a state that may hide one, never passes.
+func (b Batch) getNewFindingVerdict(jobReport report.Report) report.Verdict {
+	verdict := report.VerdictAccepted
+	if !triage.HasAllFindings(jobReport) {
+		verdict = report.VerdictUnknown
+	}
+	for _, finding := range jobReport.Findings {
+		switch change := b.GetChange(jobReport.Name, finding.ID); {
+		case change == triage.Known || b.Risks.AcceptsFinding(finding):
+		case change == triage.Undetermined:
+			verdict = report.VerdictUnknown
+		default:
+			return report.VerdictFailed
+		}
+	}
+	return verdict
+}
