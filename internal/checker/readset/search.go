@@ -250,6 +250,6 @@ const BudgetReason = "the checker reads too much unsynced data to run on every c
 func describeLevel(level int) task.Coverage {
 	return task.Coverage{
 		Kind: string(report.SearchLevel), Level: level, HasLevel: true,
-		Text: "lost operations up to which the checker has judged every crash (0: kills; -1: incomplete)",
+		Text: "the checker has evaluated",
 	}
 }

@@ -36,6 +36,7 @@ type Occurrence struct {
 	Developer   string      `json:"developer"`
 	Batch       string      `json:"batch"`
 	Target      digest.Hash `json:"target,omitzero"`
+	Label       string      `json:"label,omitempty"`
 	SubmittedAt time.Time   `json:"submitted_at"`
 	// IsExpired means that the job is past retention.
 	IsExpired bool `json:"is_expired,omitempty"`

@@ -132,6 +132,8 @@ type ControlRequest struct {
 // JobQuery reads jobs. An unknown job ID or batch is a NotFound error.
 type JobQuery struct {
 	JobSelection
+	// Name, unless empty, omits the jobs that have neither this name nor this ID.
+	Name string `json:"name,omitempty"`
 	// ChangedAfter omits the jobs that have not changed since the JobList with this Revision.
 	ChangedAfter uint64 `json:"changed_after,omitempty"`
 	// Wait is how long the coordinator holds back an empty answer, at most MaximumWait.
@@ -188,4 +190,8 @@ type Batch struct {
 	JobCounts   map[report.Status]int `json:"job_counts"`
 	// FailedJobCount is the number of jobs with a finding.
 	FailedJobCount int `json:"failed_job_count"`
+	// VerdictCounts has the number of complete jobs with each verdict.
+	VerdictCounts map[report.Verdict]int `json:"verdict_counts,omitempty"`
+	// Label is that of the latest job.
+	Label string `json:"label,omitempty"`
 }

@@ -15,7 +15,8 @@ const causeRetention = 365 * 24 * time.Hour
 
 func (j *Job) getOccurrence() api.Occurrence {
 	return api.Occurrence{
-		JobID: j.ID, JobName: j.Name, Developer: j.Developer, Batch: j.Batch, Target: j.Spec.Target, SubmittedAt: j.SubmittedAt,
+		JobID: j.ID, JobName: j.Name, Developer: j.Developer, Batch: j.Batch,
+		Target: j.Spec.Target, Label: j.Label, SubmittedAt: j.SubmittedAt,
 	}
 }
 

@@ -61,7 +61,7 @@ func (j *Job) GetSpec() job.Spec { return j.Spec.Resolve(&j.Summary) }
 func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 	list := api.JobList{Revision: l.Revision}
 	for _, record := range records {
-		if record.Revision <= query.ChangedAfter {
+		if record.Revision <= query.ChangedAfter || query.Name != "" && query.Name != record.Name && query.Name != record.ID {
 			continue
 		}
 		summary := record.Summary
@@ -91,13 +91,20 @@ func (l *Ledger) ListBatches() []api.Batch {
 		index, isKnown := indexes[key]
 		if !isKnown {
 			index, indexes[key] = len(batches), len(batches)
-			batches = append(batches,
-				api.Batch{Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt, JobCounts: map[report.Status]int{}})
+			batches = append(batches, api.Batch{
+				Name: record.Batch, Developer: record.Developer, SubmittedAt: record.SubmittedAt,
+				JobCounts: map[report.Status]int{}, VerdictCounts: map[report.Verdict]int{},
+			})
 		}
 		if record.ReplacedBy != "" {
 			continue
 		}
 		batches[index].JobCounts[record.Status]++
+		batches[index].Label = record.Label
+		if record.Status == report.Complete {
+			jobReport := report.Report{Status: record.Status, Summary: record.Summary}
+			batches[index].VerdictCounts[jobReport.GetVerdict()]++
+		}
 		if len(record.Summary.Findings) > 0 {
 			batches[index].FailedJobCount++
 		}

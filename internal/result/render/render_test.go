@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -89,14 +90,18 @@ func compareGoldenFile(t *testing.T, path string, actual []byte) {
 }
 
 func TestWriteText(t *testing.T) {
-	var output bytes.Buffer
-	if err := WriteText(&output, readSampleBatch(t), false); err != nil {
-		t.Fatal(err)
+	for path, hasDetails := range map[string]bool{"testdata/batch.txt": false, "testdata/batch_details.txt": true} {
+		var output bytes.Buffer
+		batch := readSampleBatch(t)
+		batch.HasDetails, batch.BaselineName = hasDetails, "earlier.jsonl"
+		if err := WriteText(&output, batch, false); err != nil {
+			t.Fatal(err)
+		}
+		if bytes.ContainsAny(output.Bytes(), "\x1b\r") {
+			t.Error("a control character of a report reached the terminal")
+		}
+		compareGoldenFile(t, path, output.Bytes())
 	}
-	if bytes.ContainsAny(output.Bytes(), "\x1b\r") {
-		t.Error("a control character of a report reached the terminal")
-	}
-	compareGoldenFile(t, "testdata/batch.txt", output.Bytes())
 }
 
 func TestWriteJUnit(t *testing.T) {
@@ -139,7 +144,7 @@ func TestBatchShowsSharedCoverageOnce(t *testing.T) {
 		Coverage: report.Coverage{{Kind: report.NoCheck, Text: "no check"}, {Text: "restarts", Count: 2, Items: []string{"extend"}}},
 	}
 	var text strings.Builder
-	if err := WriteText(&text, Batch{Reports: []report.Report{{Summary: summary}, {Summary: summary}}}, false); err != nil {
+	if err := WriteText(&text, Batch{HasDetails: true, Reports: []report.Report{{Summary: summary}, {Summary: summary}}}, false); err != nil {
 		t.Fatal(err)
 	}
 	for part, expectedCount := range map[string]int{
@@ -148,5 +153,36 @@ func TestBatchShowsSharedCoverageOnce(t *testing.T) {
 		if count := strings.Count(text.String(), part); count != expectedCount {
 			t.Errorf("%q occurs %d times, expected %d:\n%s", part, count, expectedCount, &text)
 		}
+	}
+}
+
+func TestCauseIsShownOnceByItsSimplestWitness(t *testing.T) {
+	var batch Batch
+	for index := range 33 {
+		finding := report.Finding{ID: fmt.Sprint("id", index), CauseID: "site", Title: "second crash", Crash: &report.Crash{Restart: &report.Restart{}}}
+		if index == 20 {
+			finding.Title, finding.Crash.Restart = "one crash", nil
+		}
+		batch.Reports = append(batch.Reports, report.Report{Name: fmt.Sprint("job", index), Summary: report.Summary{Findings: report.Findings{finding}}})
+	}
+	batch.Causes = triage.GroupCauses(batch.Reports)
+	var text strings.Builder
+	if err := WriteText(&text, batch, false); err != nil {
+		t.Fatal(err)
+	}
+	cause, _, _ := strings.Cut(text.String(), "\n\n")
+	if !strings.HasPrefix(cause, "  id20 [] one crash") || strings.Contains(text.String(), "second crash") || strings.Count(cause, "job") != 35 {
+		t.Errorf("expected the finding of job20 first, with all jobs, and no other finding:\n%s", &text)
+	}
+}
+
+func TestJobPastItsRunBudgetSaysHowToContinue(t *testing.T) {
+	jobReport := report.Report{JobID: "j1", Status: report.Complete, Summary: report.Summary{
+		Unexplorable: []report.Unexplorable{{Reason: "restart has too many cases (run budget)"}},
+		Coverage:     report.Coverage{{Kind: report.SearchLevel, Text: "covered", Level: new(-1)}},
+	}}
+	text := formatJob(Batch{GetContinueCommand: func(jobID string) string { return FormatContinueCommand(jobID) }}, jobReport)
+	if !strings.Contains(text, "covered: only some process kills") || !strings.Contains(text, "crashcut continue j1") {
+		t.Errorf("expected the covered crashes and the command:\n%s", text)
 	}
 }

@@ -29,18 +29,28 @@ type batchView struct {
 	Developer   string    `json:"developer"`
 	SubmittedAt time.Time `json:"submitted_at,omitzero"`
 	// Revision is api.JobList.Revision.
-	Revision       uint64      `json:"revision"`
-	EarlierBatches []string    `json:"earlier_batches"`
-	Causes         []causeView `json:"causes"`
-	Jobs           []jobRow    `json:"jobs"`
+	Revision       uint64             `json:"revision"`
+	EarlierBatches []api.JobSelection `json:"earlier_batches"`
+	BaselineName   string             `json:"baseline_name"`
+	Labels         []string           `json:"labels"`
+	Causes         []causeView        `json:"causes"`
+	Jobs           []jobRow           `json:"jobs"`
 }
 
 type causeView struct {
 	triage.Cause
 	Tags []string `json:"tags"`
-	// Location distinguishes causes with one title. It is that of the first job with the finding.
+	// Location distinguishes causes with one title. It is that of Links[0].
 	Location string            `json:"location"`
 	History  *api.CauseHistory `json:"history"`
+	// Links has one finding of each current job with the cause. The first is the finding that the view describes.
+	Links []findingLink `json:"links"`
+}
+
+type findingLink struct {
+	JobKey    string `json:"job"`
+	JobName   string `json:"name"`
+	FindingID string `json:"finding"`
 }
 
 // jobState is a job's report.Verdict if it is complete or has stopped with a failure, and otherwise its report.Status.
@@ -61,6 +71,9 @@ type jobRow struct {
 	// Progress is the fraction of the states that have been processed.
 	Progress   float64  `json:"progress"`
 	FindingIDs []string `json:"finding_ids"`
+	CauseIDs   []string `json:"cause_ids"`
+	// Changes has the marks of the causes that the job has, or had in the earlier batch.
+	Changes []triage.Change `json:"changes"`
 	// Limits says why a final job, or any job in a file, has states without a verdict. It is empty if it has none.
 	Limits []string `json:"limits"`
 }
@@ -106,13 +119,17 @@ func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
 		row.Key = strconv.Itoa(index)
 	}
 	for _, finding := range jobReport.Findings {
-		row.FindingIDs = append(row.FindingIDs, finding.ID)
+		row.FindingIDs, row.CauseIDs = append(row.FindingIDs, finding.ID), append(row.CauseIDs, finding.GetCauseID())
+	}
+	if row.State != replacedState {
+		row.Changes = b.batch.ListChanges(row.Name)
 	}
 	return row
 }
 
 func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
-	locations := map[string]string{}
+	view.BaselineName, view.Labels = b.batch.BaselineName, b.batch.ListLabels()
+	var currentKeys []string // The keys of b.batch.Reports.
 	for index, current := range jobs {
 		if index == 0 {
 			view.Name, view.Developer, view.SubmittedAt = current.Batch, current.Developer, current.SubmittedAt
@@ -122,13 +139,25 @@ func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
 		if current.SubmittedAt.Before(view.SubmittedAt) {
 			view.SubmittedAt = current.SubmittedAt
 		}
-		view.Jobs = append(view.Jobs, b.newJobRow(index, current))
-		for _, finding := range current.Report.Findings {
-			locations[finding.ID] = cmp.Or(locations[finding.ID], describeLocation(finding))
+		row := b.newJobRow(index, current)
+		view.Jobs = append(view.Jobs, row)
+		if row.State != replacedState {
+			currentKeys = append(currentKeys, row.Key)
 		}
 	}
 	for _, cause := range b.batch.Causes {
-		view.Causes = append(view.Causes, causeView{cause, b.batch.GetCauseTags(cause), locations[cause.ID], b.histories[cause.CauseID]})
+		converted := causeView{
+			Cause: cause, Tags: b.batch.GetCauseTags(cause), Location: describeLocation(*cause.Occurrences[0].Finding),
+			History: b.histories[cause.CauseID],
+		}
+		isLinked := map[int]bool{}
+		for _, entry := range cause.Occurrences {
+			if !cause.IsEarlier && !isLinked[entry.JobIndex] {
+				isLinked[entry.JobIndex] = true
+				converted.Links = append(converted.Links, findingLink{currentKeys[entry.JobIndex], entry.JobName, entry.Finding.ID})
+			}
+		}
+		view.Causes = append(view.Causes, converted)
 	}
 	return view
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,7 @@ func NewHandler(source Source, commandFlags ...string) http.Handler {
 	mux.Handle("GET /{$}", servePage(pageConfig{}))
 	mux.Handle("GET /views/cluster", serveView(h.getClusterView))
 	mux.Handle("GET /views/batch", serveView(h.getBatchView))
+	mux.Handle("GET /views/search", serveView(h.searchJobs))
 	mux.Handle("GET /views/causes", serveView(h.getCauseList))
 	mux.Handle("GET /views/causes/{id}", serveView(h.getCauseView))
 	mux.Handle("GET /views/jobs/{id}", serveView(h.getJobView))
@@ -119,11 +121,30 @@ func (h handler) hasChanged(ctx context.Context, revision uint64, selections []a
 	return false, nil
 }
 
+// parseBaseline returns the batch that query names as the baseline. Its name is empty if there is none.
+func parseBaseline(query url.Values, defaultDeveloper string) api.JobSelection {
+	return api.JobSelection{Developer: cmp.Or(query.Get("baseline_developer"), defaultDeveloper), Batch: query.Get("baseline")}
+}
+
+// compareJobs returns reports with their causes, which have marks unless the name of baseline is empty.
+func (h handler) compareJobs(ctx context.Context, reports []report.Report, baseline api.JobSelection) (render.Batch, error) {
+	if baseline.Batch == "" {
+		return render.Batch{Reports: reports, Causes: triage.GroupCauses(reports)}, nil
+	}
+	list, err := h.listJobs(ctx, api.JobQuery{JobSelection: baseline})
+	earlier := listCurrentReports(list.Jobs)
+	return render.Batch{
+		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
+		BaselineName: render.FormatBaselineName(baseline.Batch, baseline.Developer, earlier),
+	}, err
+}
+
 func (h handler) getBatchView(request *http.Request) (any, error) {
 	ctx, query := request.Context(), request.URL.Query()
 	selections := []api.JobSelection{{Developer: query.Get("developer"), Batch: query.Get("name")}}
-	if baseline := query.Get("baseline"); baseline != "" {
-		selections = append(selections, api.JobSelection{Developer: query.Get("developer"), Batch: baseline})
+	baseline := parseBaseline(query, query.Get("developer"))
+	if baseline.Batch != "" {
+		selections = append(selections, baseline)
 	}
 	if revision, err := strconv.ParseUint(query.Get("revision"), 10, 64); err == nil {
 		if hasChanged, err := h.hasChanged(ctx, revision, selections); !hasChanged {
@@ -134,13 +155,9 @@ func (h handler) getBatchView(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := render.Batch{Reports: listCurrentReports(list.Jobs)}
-	if batch.Causes = triage.GroupCauses(batch.Reports); len(selections) > 1 {
-		earlier, err := h.listJobs(ctx, api.JobQuery{JobSelection: selections[1]})
-		if err != nil {
-			return nil, err
-		}
-		batch.Causes = triage.CompareBatches(listCurrentReports(earlier.Jobs), batch.Reports)
+	batch, err := h.compareJobs(ctx, listCurrentReports(list.Jobs), baseline)
+	if err != nil {
+		return nil, err
 	}
 	histories, err := h.getHistories(ctx, batch.Causes)
 	if err != nil {
@@ -152,8 +169,8 @@ func (h handler) getBatchView(request *http.Request) (any, error) {
 	}
 	batches, err := h.source.ListBatches(ctx)
 	for _, other := range batches {
-		if other.Name != "" && other.Name != view.Name && other.Developer == view.Developer && other.SubmittedAt.Before(view.SubmittedAt) {
-			view.EarlierBatches = append(view.EarlierBatches, other.Name)
+		if other.Name != "" && other.SubmittedAt.Before(view.SubmittedAt) {
+			view.EarlierBatches = append(view.EarlierBatches, api.JobSelection{Developer: other.Developer, Batch: other.Name})
 		}
 	}
 	view.Revision = list.Revision
@@ -204,12 +221,17 @@ func (h handler) getJobView(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := render.Batch{GetReplayCommand: func(jobReport report.Report, finding report.Finding) string {
+	batch, err := h.compareJobs(request.Context(), []report.Report{current.Report}, parseBaseline(request.URL.Query(), current.Developer))
+	if err != nil {
+		return nil, err
+	}
+	batch.GetContinueCommand = func(jobID string) string { return render.FormatContinueCommand(jobID, h.commandFlags...) }
+	batch.GetReplayCommand = func(jobReport report.Report, finding report.Finding) string {
 		witnessPath := render.DefaultWitnessDirectory + "/" + witness.GetFileName(jobReport.Name, finding.ID)
 		return render.FormatDownloadCommand(jobReport.JobID, h.commandFlags...) + "\n" +
 			render.FormatReplayCommand(witnessPath, h.commandFlags...)
-	}}
-	histories, err := h.getHistories(request.Context(), triage.GroupCauses([]report.Report{current.Report}))
+	}
+	histories, err := h.getHistories(request.Context(), batch.Causes)
 	return viewBuilder{batch: batch, histories: histories}.newJobView(0, current), err
 }
 

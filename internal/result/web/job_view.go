@@ -51,6 +51,9 @@ func (b viewBuilder) newJobView(index int, current api.Job) jobView {
 		Fields: slices.Concat(render.DescribeReuse(jobReport), b.batch.DescribeLimits(jobReport),
 			render.DescribeCoverage(jobReport.Coverage), describeConfiguration(current)),
 	}
+	if b.batch.BaselineName != "" {
+		view.Fields = append(view.Fields, render.Field{Label: "Baseline", Text: b.batch.BaselineName})
+	}
 	if view.State == replacedState {
 		view.ReplacedBy = current.ReplacedBy
 	}
@@ -91,6 +94,9 @@ func describeConfiguration(current api.Job) (fields []render.Field) {
 		fields = append(fields, render.Field{Label: "Target", Text: current.Spec.Target.String()})
 	}
 	configuration := current.Report.Configuration
+	if configuration.Label != "" {
+		fields = append(fields, render.Field{Label: "Build", Text: configuration.Label})
+	}
 	if len(configuration.Models) == 0 {
 		return fields
 	}

@@ -23,7 +23,7 @@ var (
 	pageTemplate = template.Must(template.ParseFS(assets, "assets/page.html"))
 	style        = concatenateAssets("style.css")
 	script       = "'use strict';\n" + concatenateAssets("dom.js", "components.js", "views.js", "trace.js", "timeline.js",
-		"cluster_page.js", "batch_page.js", "job_page.js", "cause_pages.js", "router.js")
+		"cluster_page.js", "batch_page.js", "job_page.js", "cause_pages.js", "search_page.js", "router.js")
 )
 
 func concatenateAssets(names ...string) string {

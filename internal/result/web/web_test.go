@@ -62,7 +62,8 @@ func (s *testSource) GetJobs(_ context.Context, query api.JobQuery) (list api.Jo
 	defer s.mutex.Unlock()
 	list.Revision = uint64(len(s.jobs))
 	for _, current := range s.jobs[query.ChangedAfter:] {
-		if current.Batch == query.Batch || slices.Contains(query.JobIDs, current.Report.JobID) {
+		hasName := query.Name == current.Report.Name || query.Name == current.Report.JobID
+		if hasName || current.Batch == query.Batch || slices.Contains(query.JobIDs, current.Report.JobID) {
 			list.Jobs = append(list.Jobs, current)
 		}
 	}
@@ -74,10 +75,15 @@ func (s *testSource) ListBatches(context.Context) (batches []api.Batch, _ error)
 	defer s.mutex.Unlock()
 	for _, current := range s.jobs {
 		if len(batches) == 0 || batches[0].Name != current.Batch {
-			batches = slices.Insert(batches, 0,
-				api.Batch{Name: current.Batch, Developer: "ada", SubmittedAt: current.SubmittedAt, JobCounts: map[report.Status]int{}})
+			batches = slices.Insert(batches, 0, api.Batch{
+				Name: current.Batch, Developer: current.Developer, SubmittedAt: current.SubmittedAt,
+				JobCounts: map[report.Status]int{}, VerdictCounts: map[report.Verdict]int{},
+			})
 		}
 		batches[0].JobCounts[current.Report.Status]++
+		if current.Report.Status == report.Complete {
+			batches[0].VerdictCounts[current.Report.GetVerdict()]++
+		}
 	}
 	return batches, nil
 }
@@ -122,7 +128,7 @@ func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
 	source.jobs[3].Report.Name = source.jobs[0].Report.Name
 	const path = "/views/batch?developer=ada&name=day+2&baseline=day+1"
 	_, body := sendRequest(NewHandler(source), http.MethodGet, path)
-	for _, expected := range []string{`"change":"new"`, `"change":"absent"`, `"earlier_batches":["day 1"]`, `"revision":4`} {
+	for _, expected := range []string{`"change":"new"`, `"change":"absent"`, `"earlier_batches":[{"batch":"day 1","developer":"ada"}]`, `"revision":4`} {
 		if !strings.Contains(body, expected) {
 			t.Errorf("expected %s in %s", expected, body)
 		}

@@ -31,24 +31,26 @@ function getLastBatchRoute({batch, developer}) {
 
 /** @param {BatchView} view */
 function createBaselineSelector(view) {
+  const selected = {batch: getParameter('baseline'), developer: getParameter('baseline_developer') || view.developer};
+  /** @param {BatchName} name */
+  const formatName = ({batch, developer}) => !batch || developer === view.developer ? batch : `${batch} of ${developer}`;
+  const choices = new Map([{batch: '', developer: ''}, ...view.earlier_batches ?? [], selected].map(name => [formatName(name), name]));
   /** @param {Event} event */
   const oninput = event => {
-    const route = getRoute();
-    route.set('baseline', /** @type {HTMLSelectElement} */ (event.target).value);
+    const route = getRoute(), {batch, developer} = choices.get(/** @type {HTMLSelectElement} */ (event.target).value);
+    route.set('baseline', batch);
+    route.set('baseline_developer', developer);
     location.hash = String(route);
   };
-  const baseline = getParameter('baseline'), names = new Set(['', ...view.earlier_batches ?? [], baseline]);
-  const options = [...names].map(name =>
-    createElement('option', {key: name, value: name, defaultSelected: name === baseline}, name || 'no earlier batch'));
+  const options = [...choices.keys()].map(name =>
+    createElement('option', {key: name, value: name, defaultSelected: name === formatName(selected)}, name || 'no earlier batch'));
   return createElement('label', {}, 'Compare with ', createElement('select', {oninput}, options));
 }
 
-/** @type {(causes: CauseView[], jobs: JobRow[]) => Child} */
-function createCauseTable(causes, jobs) {
+/** @param {CauseView[]} causes */
+function createCauseTable(causes) {
   const rows = causes.map(cause => {
-    const findID = (/** @type {(typeof jobs)[number]} */ job) => job.finding_ids?.find(id => cause.finding_ids.includes(id));
-    const affected = jobs.filter(job => job.state !== 'replaced' && cause.jobs.includes(job.name) && findID(job));
-    const routes = affected.map(job => ({job: job.key, finding: findID(job)}));
+    const routes = cause.links?.map(({job, finding}) => addBaseline({job, finding})) ?? [];
     const route = routes[0] ?? (cause.history && {cause: cause.cause_id});
     return {key: cause.id + (cause.change ?? ''), cells: [
       [
@@ -57,8 +59,8 @@ function createCauseTable(causes, jobs) {
         cause.reason && createNote(cause.reason),
       ],
       [
-        createNote((affected.length > 0 ? 'in ' : 'was in ') + formatQuantity(cause.jobs.length, 'job')),
-        createShortList(`cause ${cause.id} ${cause.change}`, routes[0] ? affected.map((job, index) => createLink(routes[index], job.name)) : cause.jobs),
+        createNote((cause.links ? 'in ' : 'was in ') + formatQuantity(cause.jobs.length, 'job')),
+        createShortList(`cause ${cause.id} ${cause.change}`, cause.links?.map(({name}, index) => createLink(routes[index], name)) ?? cause.jobs),
       ],
       ...isFile ? [] : [cause.history && createHistorySummary(cause.history)],
     ]};
@@ -103,13 +105,13 @@ function createJobSection(jobs) {
   const matches = jobs.filter(job => {
     const selections = listSelections(job);
     return (!selected || selections.includes(selected)) &&
-      matchesQuery(query, [job.name, ...selections, ...job.finding_ids ?? [], ...job.limits ?? []]);
+      matchesQuery(query, [job.name, job.id, selections, job.finding_ids, job.cause_ids, job.changes, job.limits].flat());
   }).sort((a, b) => JOB_STATES.indexOf(a.state) - JOB_STATES.indexOf(b.state));
   return createElement('section', {id: 'jobs'},
     createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatJobCount(jobs)),
-    createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, reason or finding ID'),
+    createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, mark, reason or ID'),
     createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key || job.name + job.limits, cells: [
-      createBadge(job.state), job.key ? createLink({job: job.key}, job.name) : job.name,
+      [createBadge(job.state), job.changes?.map(createBadge)], job.key ? createLink(addBaseline({job: job.key}), job.name) : job.name,
       [createJobResult(job), job.limits?.map(limit => createNote(limit))],
     ]}))));
 }
@@ -137,10 +139,11 @@ function renderBatch(view) {
   updateChildren(content,
     createElement('h1', {}, config.title ?? (view.name || 'Jobs without a batch')),
     view.submitted_at && createNote(`Submitted ${formatTime(view.submitted_at)}`, view.developer && ` by ${view.developer}`),
+    view.labels && createNote('Build ' + view.labels.join(', ')), view.baseline_name && createNote('Compared with ' + view.baseline_name),
     createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatJobCount(jobs)}: ${summary}`),
     createElement('div', {className: 'toolbar', key: 'tools'},
       !isFile && createBaselineSelector(view), view.causes && createShortcuts(jobs)),
-    view.causes && createCauseTable(view.causes, jobs), createJobSection(jobs));
+    view.causes && createCauseTable(view.causes), createJobSection(jobs));
 }
 
 /** @returns {Page<BatchView>} */

@@ -1,8 +1,8 @@
 // The history of causes across the batches of all developers.
 
 /** @param {Occurrence} occurrence */
-function createBuildName({target}) {
-  return target && createElement('code', {title: target}, target.slice(0, SHORT_HASH_LENGTH));
+function createBuildName({target, label}) {
+  return target && createElement('code', {title: target}, label || target.slice(0, SHORT_HASH_LENGTH));
 }
 
 /** @type {(findingID: string, occurrence: Occurrence) => Child} */
@@ -42,7 +42,7 @@ function createHistorySummary(history) {
 function createCauseListPage() {
   /** @param {CauseHistory} history */
   const isShown = ({id, layer, title, first, last}) => matchesQuery(getParameter('filter'),
-    [id, layer, title, ...[first, last].flatMap(seen => [seen.job_name, seen.developer, seen.batch, seen.target])]);
+    [id, layer, title, ...[first, last].flatMap(seen => [seen.job_id, seen.job_name, seen.developer, seen.batch, seen.target, seen.label])]);
   /** @param {CauseHistory} history */
   const createRow = ({id, layer, title, first, last, job_count}) => ({key: id, cells: [
     [createBadge(layer), createLink({cause: id}, title), createNote(createElement('code', {}, id))],
@@ -53,6 +53,7 @@ function createCauseListPage() {
     render: histories => updateChildren(content,
       createElement('h1', {}, formatQuantity(histories.length, 'cause') + ' in all batches'),
       createSearchInput('filter', 'Filter by title, ID, job, developer or build'),
+      getParameter('filter') && createNote(createLink({search: getParameter('filter').trim()}, 'Search all jobs for this name or ID')),
       createTable(['Cause', 'Job count', 'First seen', 'Last seen'], histories.filter(isShown).map(createRow))),
   };
 }
@@ -67,7 +68,7 @@ function createCausePage(id) {
     /** @type {Map<string, Occurrence[]>} */
     const groups = new Map();
     for (const occurrence of occurrences) {
-      const key = JSON.stringify([occurrence.developer, occurrence.batch, occurrence.target]);
+      const key = JSON.stringify([occurrence.developer, occurrence.batch, occurrence.target, occurrence.label]);
       if (!groups.has(key)) groups.set(key, []);
       groups.get(key).push(occurrence);
     }
@@ -77,16 +78,10 @@ function createCausePage(id) {
     ]}));
   };
   return {
-    load: async signal => {
-      /** @type {CauseHistory} */
-      const history = await loadView('views/causes/' + encodeURIComponent(id), signal);
-      // The ID of a finding leads to the latest job that has it.
-      if (history.id !== id) location.replace('#' + new URLSearchParams({job: history.last.job_id, finding: id}));
-      return history;
-    },
+    load: signal => loadView('views/causes/' + encodeURIComponent(id), signal),
     render: history => updateChildren(content,
       createElement('h1', {}, createBadge(history.layer), history.title),
-      createNote('Cause ', createElement('code', {}, id), ` in ${formatQuantity(history.job_count, 'job')}`),
+      createNote(history.id === id ? 'Cause ' : 'Finding ', createElement('code', {}, id), ` in ${formatQuantity(history.job_count, 'job')}`),
       createFieldList(listHistoryFields(history)),
       createTable(['Submitted', 'Batch', 'Developer', 'Build', 'Jobs'], createRows(history.occurrences ?? []))),
   };

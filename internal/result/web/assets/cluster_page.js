@@ -23,13 +23,16 @@ function createFilteredTable(name, headings, items, listTexts, createRow) {
 }
 
 /** @param {Batch} batch */
-function createBatchRow({name, developer, submitted_at, job_counts, failed_job_count}) {
-  const counts = JOB_STATES.filter(state => job_counts[state]).map(state => `${job_counts[state]} ${state}`).join(', ');
+function createBatchRow({name, developer, submitted_at, job_counts, verdict_counts, failed_job_count, label}) {
+  /** @type {Record<string, number>} */
+  const counts = {...job_counts, ...verdict_counts, complete: 0, unexplorable: verdict_counts?.unknown};
+  const summary = JOB_STATES.filter(state => counts[state])
+    .map(state => `${counts[state]} ${state === 'unexplorable' ? NOT_FULLY_JUDGED : state}`).join(', ');
   return {
     key: JSON.stringify([developer, name]),
     cells: [
-      createBatchLink({batch: name, developer}), developer, formatTime(submitted_at),
-      [createProgressBar(job_counts), counts], String(failed_job_count),
+      [createBatchLink({batch: name, developer}), label && createNote('build ' + label)], developer, formatTime(submitted_at),
+      [createProgressBar(counts), summary], String(failed_job_count),
     ],
   };
 }
@@ -102,7 +105,7 @@ function createClusterPage() {
     render: view => updateChildren(content,
       createElement('h1', {}, 'Batches'),
       createFilteredTable('batches', ['Batch', 'Developer', 'Submitted', 'Progress', 'Jobs with findings'],
-        view.batches ?? [], batch => [batch.name, batch.developer], createBatchRow),
+        view.batches ?? [], batch => [batch.name, batch.developer, batch.label], createBatchRow),
       createWorkerSection(view),
       createElement('h2', {}, view.storage_nodes ? 'Coordinators and storage nodes' : 'Coordinators'),
       createTable(['Address', 'State'], [...view.coordinators ?? [], ...view.storage_nodes ?? []].map(createStorageNodeRow))),

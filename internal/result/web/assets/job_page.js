@@ -61,7 +61,7 @@ function createTimelineSection(finding) {
 function createFindingSection(job, finding) {
   /** @param {Field} field */
   const isContent = field => field.label === 'Expected' || field.label === 'Recovered';
-  const link = createLink({job: job.key, finding: finding.id}, createElement('code', {}, finding.id)), {history} = finding;
+  const link = createLink(addBaseline({job: job.key, finding: finding.id}), createElement('code', {}, finding.id)), {history} = finding;
   return createElement('section', {className: 'finding', key: finding.id},
     createElement('h2', {}, finding.tags.map(createBadge), finding.title, ' ', link, !isFile && createCopyButton('Copy link', link.href)),
     createFieldList([
@@ -77,7 +77,7 @@ function createFindingSection(job, finding) {
 function createFindingList(job, selected) {
   return createElement('nav', {className: 'findings', ariaLabel: 'Findings'}, job.findings.map(finding =>
     createElement('div', {key: finding.id, ariaCurrent: String(finding === selected)},
-      finding.tags.map(createBadge), createLink({job: job.key, finding: finding.id}, finding.title),
+      finding.tags.map(createBadge), createLink(addBaseline({job: job.key, finding: finding.id}), finding.title),
       createNote(createElement('code', {}, finding.location)))));
 }
 
@@ -85,7 +85,7 @@ function createFindingList(job, selected) {
 function renderJob(job, finding) {
   const batchName = isFile ? 'all jobs' : job.batch || 'jobs without a batch';
   updateChildren(content,
-    createElement('h1', {}, createBadge(job.state), job.name),
+    createElement('h1', {}, createBadge(job.state), job.changes?.map(createBadge), job.name),
     createElement('p', {}, createJobResult(job)),
     createNote(job.id && `Job ${job.id} · `, createLink(getLastBatchRoute(job), batchName),
       job.submitted_at && ` · submitted ${formatTime(job.submitted_at)} by ${job.developer}`,
@@ -105,7 +105,7 @@ function createJobPage(key) {
   // A finding stays selected when a running job gains others.
   let findingID = getParameter('finding');
   return {
-    load: () => loadView(path, signal),
+    load: () => loadView(path, signal, addBaseline({})),
     render: job => {
       findingID ||= job.findings?.[0].id;
       const finding = job.findings?.find(({id}) => id === findingID) ?? job.findings?.find(({cause_id}) => cause_id === findingID);

@@ -20,6 +20,14 @@ function getParameter(name) {
 }
 
 /**
+ * Returns route with the baseline of the current route, if that has one.
+ * @type {(route: Route) => Route}
+ */
+function addBaseline(route) {
+  return {...route, ...Object.fromEntries([...getRoute()].filter(([name, value]) => value && name.startsWith('baseline')))};
+}
+
+/**
  * Changes a parameter that only affects how the current view is shown. It adds no history entry.
  * @type {(name: string, value: string) => void}
  */
@@ -38,6 +46,7 @@ function createPage() {
   if (route.has('job')) return createJobPage(route.get('job'));
   if (route.has('batch')) return createBatchPage();
   if (route.has('cause')) return createCausePage(route.get('cause'));
+  if (route.has('search')) return createSearchPage(route.get('search'));
   if (route.has('causes')) return createCauseListPage();
   if (!isFile) return createClusterPage();
   return /** @type {BatchView} */ (config.views['views/batch']).jobs?.length === 1 ? createJobPage('0') : createBatchPage();
@@ -96,13 +105,13 @@ async function showRoute() {
   } while (!isFile && await waitForNextPoll().then(() => !signal.aborted));
 }
 
-// Returns a form that opens a link whose host or port differs, or the page of an ID.
+// Returns a form that opens a link whose host or port differs, or the page of an ID or a name.
 function createNavigationForm() {
-  const input = createElement('input', {type: 'search', placeholder: 'Go to a link, job ID or finding ID', ariaLabel: 'Go to'});
+  const input = createElement('input', {type: 'search', placeholder: 'Go to a link, ID or job name', ariaLabel: 'Go to'});
   return createElement('form', {onsubmit: event => {
     event.preventDefault();
-    const text = input.value.trim(), isFindingID = text.length === SHORT_HASH_LENGTH;
-    if (text) location.hash = text.split('#')[1] ?? String(new URLSearchParams({[isFindingID ? 'cause' : 'job']: text}));
+    const text = input.value.trim();
+    if (text) location.hash = text.split('#')[1] ?? String(new URLSearchParams({search: text}));
     input.value = '';
   }}, input);
 }

@@ -11,7 +11,11 @@ interface Page<View> { load(signal: AbortSignal): Promise<View | null>; render(v
 
 interface Field { label: string; text: string }
 
-interface Batch { name: string; developer: string; submitted_at: string; job_counts: Record<string, number>; failed_job_count: number }
+interface BatchName { batch: string; developer: string }
+interface Batch {
+  name: string; developer: string; submitted_at: string; label?: string;
+  job_counts: Record<string, number>; verdict_counts?: Record<string, number>; failed_job_count: number;
+}
 interface StorageNode { address: string; state: string; blobs: {missing_count: number; error?: string} }
 interface WorkerView {
   name: string; address: string; state: string; fault?: string; slot_count: number;
@@ -25,23 +29,25 @@ interface ClusterView {
 }
 
 interface Occurrence {
-  job_id: string; job_name: string; developer: string; batch: string; target?: string; submitted_at: string; is_expired?: boolean;
+  job_id: string; job_name: string; developer: string; batch: string; target?: string; label?: string;
+  submitted_at: string; is_expired?: boolean;
 }
 interface CauseHistory {
   id: string; layer: string; title: string; first: Occurrence; last: Occurrence; job_count: number; occurrences?: Occurrence[];
 }
 interface CauseView {
-  finding_ids: string[]; cause_id: string; change?: string;
+  finding_ids: string[]; cause_id: string; change?: string; is_earlier?: boolean;
+  links: {job: string; name: string; finding: string}[] | null;
   id: string; title: string; reason?: string; jobs: string[]; tags: string[]; location: string; history: CauseHistory | null;
 }
 
 interface JobRow {
   key: string; id: string; name: string; state: string; summary: string; progress: number;
-  finding_ids: string[] | null; limits: string[] | null;
+  finding_ids: string[] | null; cause_ids: string[] | null; changes: string[] | null; limits: string[] | null;
 }
 interface BatchView {
-  name: string; developer: string; submitted_at?: string; revision: number;
-  earlier_batches: string[] | null; causes: CauseView[] | null; jobs: JobRow[] | null;
+  name: string; developer: string; submitted_at?: string; revision: number; baseline_name: string; labels: string[] | null;
+  earlier_batches: BatchName[] | null; causes: CauseView[] | null; jobs: JobRow[] | null;
 }
 
 interface CrashView {
@@ -55,6 +61,7 @@ interface FindingView {
 interface JobView extends JobRow {
   batch: string; developer: string; submitted_at?: string; replaced_by?: string; fields: Field[] | null; findings: FindingView[] | null;
 }
+interface SearchView { named_jobs: JobView[] | null; is_finding_id: boolean }
 
 interface TimelineView {
   lanes: string[]; server_count: number; events: number[][] | null; calls: number[][] | null; strings: string[] | null;
