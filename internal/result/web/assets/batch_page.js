@@ -148,7 +148,7 @@ function renderBatch(view) {
 
 /** @returns {Page<BatchView>} */
 function createBatchPage() {
-  const parameters = {name: getParameter('batch'), developer: getParameter('developer'), baseline: getParameter('baseline'), revision: ''};
+  const parameters = addBaseline({name: getParameter('batch'), developer: getParameter('developer'), revision: ''});
   return {
     load: signal => loadView('views/batch', signal, parameters),
     render: view => {
