@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -18,6 +19,8 @@ type traceBuilder struct {
 	messageCount      int32
 	payloadBytes      int64
 	failedCalls       map[int32]bool
+	// timedOutProcesses are the ranks whose errors are timeouts.
+	timedOutProcesses []int32
 	payloads          payloadPool
 	// finders is indexed by server.
 	finders []trace.SliceFinder
@@ -114,13 +117,15 @@ func (b *traceBuilder) checkLimits() error {
 	return nil
 }
 
-func (b *traceBuilder) isBoundaryOfFailedCall(event *trace.Event) bool {
-	return (event.Op == trace.CallBegin || event.Op == trace.CallEnd) && b.failedCalls[event.Call]
+// isRemovedEvent reports whether event is a boundary of a failed call, or the error of a timeout.
+func (b *traceBuilder) isRemovedEvent(event *trace.Event) bool {
+	return (event.Op == trace.CallBegin || event.Op == trace.CallEnd) && b.failedCalls[event.Call] ||
+		event.IsRankError() && slices.Contains(b.timedOutProcesses, event.Process)
 }
 
 // removeFailedCalls deletes the failed calls, and gives their events and children to their parents.
 func (b *traceBuilder) removeFailedCalls() {
-	if len(b.failedCalls) == 0 {
+	if len(b.failedCalls) == 0 && len(b.timedOutProcesses) == 0 {
 		return
 	}
 	t := &b.trace
@@ -139,7 +144,7 @@ func (b *traceBuilder) removeFailedCalls() {
 	}
 	events := t.Events[:0]
 	for _, event := range t.Events {
-		if b.isBoundaryOfFailedCall(&event) {
+		if b.isRemovedEvent(&event) {
 			continue
 		}
 		event.Call = newIndexes[event.Call]

@@ -143,7 +143,7 @@ func (b *traceBuilder) renumberSteps(steps []ClassStep) {
 	}
 	eventIndexes := make([]int32, len(b.trace.Events)+1)
 	for index := range b.trace.Events {
-		if eventIndexes[index+1] = eventIndexes[index]; !b.isBoundaryOfFailedCall(&b.trace.Events[index]) {
+		if eventIndexes[index+1] = eventIndexes[index]; !b.isRemovedEvent(&b.trace.Events[index]) {
 			eventIndexes[index+1]++
 		}
 	}

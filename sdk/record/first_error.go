@@ -18,10 +18,14 @@ func hasRankError(t *Trace) bool {
 }
 
 // recordFirstError returns the first execution of job with an event for firstErr, if only some schedules end with an
-// error. Otherwise it returns firstErr: the program is invalid, and has no race.
+// error, or without one if firstErr is a timeout. Otherwise it returns firstErr: the program is invalid, and has no race.
 func recordFirstError(ctx context.Context, job Job, firstErr error) (*Trace, *profile, error) {
 	_, isRankError := errors.AsType[rankError](firstErr)
-	if !isRankError || IsLateError(firstErr) || job.RankCount == 1 || !job.hasSelector() || !hasRacingError(ctx, job) {
+	if !isRankError || IsLateError(firstErr) || job.RankCount == 1 || !job.hasSelector() {
+		return nil, nil, firstErr
+	}
+	canSucceed, canFail := searchOutcomes(ctx, job)
+	if !canSucceed {
 		return nil, nil, firstErr
 	}
 	endpoints, err := job.startServers()
@@ -29,16 +33,20 @@ func recordFirstError(ctx context.Context, job Job, firstErr error) (*Trace, *pr
 		return nil, nil, err
 	}
 	job.sizeLimit = 0
-	return recordVerified(ctx, endpoints, job, plan{exchangeLimit: math.MaxInt, idleExchangeLimit: math.MaxInt})
+	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{exchangeLimit: math.MaxInt, idleExchangeLimit: math.MaxInt})
+	if err == nil && !canFail && hasRankError(first) {
+		return nil, nil, firstErr
+	}
+	return first, firstProfile, err
 }
 
-// hasRacingError reports whether the search finds both a class with an error of a rank and one without.
-func hasRacingError(ctx context.Context, job Job) bool {
+// searchOutcomes reports whether the search finds a class without an error of a rank, and one with an error.
+func searchOutcomes(ctx context.Context, job Job) (canSucceed, canFail bool) {
 	recorder, search, outcomes := job.NewClassRecorder(job.startServers), schedule.NewSearch(job.Seed), map[bool]bool{}
 	for eventCount, tasks := 0, search.TakeTasks(); len(tasks) > 0 && len(outcomes) < 2 && eventCount < errorSearchBudget; {
 		class, err := recorder.RecordClass(ctx, tasks[0])
 		if err != nil {
-			return false
+			return false, false
 		}
 		if eventCount += len(class.Trace.Setup) + len(class.Trace.Events); search.AddResult(class.Result) {
 			outcomes[hasRankError(class.Trace)] = true
@@ -47,5 +55,5 @@ func hasRacingError(ctx context.Context, job Job) bool {
 			tasks = search.TakeTasks()
 		}
 	}
-	return len(outcomes) == 2
+	return outcomes[false], outcomes[true]
 }

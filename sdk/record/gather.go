@@ -39,6 +39,7 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 			current.firstRank.locateError(fmt.Errorf("rank %d is in %s", current.firstRank.index, current.name)))
 	}
 	t.segmentIndex, t.phase, t.hasBegunPhase, t.idleExchangeCount = (t.phase+1)*segmentsPerPhase, t.phase+1, false, 0
+	t.observations = nil
 	current.values[t.index] = slices.Clone(value)
 	if t.index > 0 {
 		current.messages[t.index] = r.addSend(t.process, t.getCurrentCall())

@@ -1,6 +1,10 @@
 package record
 
-import "lakemoor.example/crashcut/internal/contract/schedule"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+)
 
 // The interpreter of a program uses this file to tell a ClassRecorder about the program's loops and local state.
 
@@ -35,6 +39,9 @@ func DeclareState(rank Rank, state []byte, isInitial bool) {
 	}
 }
 
+// DeclareCallDepth passes the depth of the call stack of rank before each of its calls, which reveals a recursion.
+func DeclareCallDepth(rank Rank, depth int) { rank.(*tracedRank).callDepth = depth }
+
 // Loop is one execution of a loop by one rank.
 type Loop struct {
 	rank *tracedRank
@@ -43,12 +50,12 @@ type Loop struct {
 	run *schedule.LoopRun
 	// isPoll is whether the loop has another exit than its limit.
 	isPoll bool
-	// hasTimedOut is whether an idle iteration has counted towards the limit.
-	hasTimedOut bool
 	// start is that of the rank at the start of the current iteration.
 	start progress
-	// readHash is what the previous iteration has added to progress.readHash.
-	readHash uint64
+	// observationCount is the length of the rank's observations at that time.
+	observationCount int
+	// previousRound has the observations of the previous iteration.
+	previousRound []observation
 }
 
 // BeginLoop is called before the first iteration. id identifies the loop in all executions.
@@ -56,6 +63,7 @@ func BeginLoop(rank Rank, id uint64, kind LoopKind) *Loop {
 	traced := rank.(*tracedRank)
 	s := traced.recorder.stepper
 	l := &Loop{rank: traced, id: id, isPoll: kind != Repetition, start: s.ranks[traced.index].progress}
+	l.observationCount = len(traced.observations)
 	if s.controller != nil {
 		l.run = s.controller.BeginLoop(traced.index, id, kind)
 	}
@@ -80,9 +88,9 @@ func (l *Loop) NoteCounterUse() {
 func (l *Loop) EndIteration(hasEqualState bool, remainingCount int) (skippedCount int) {
 	s := l.rank.recorder.stepper
 	state := &s.ranks[l.rank.index]
-	onlyReads, readHash := l.HasSteps() && state.changeCount == l.start.changeCount, state.readHash-l.start.readHash
-	isUnchanged, repeatsReads := onlyReads && hasEqualState, readHash != 0 && readHash == l.readHash
-	l.start, l.readHash = state.progress, readHash
+	isUnchanged := l.HasSteps() && state.changeCount == l.start.changeCount && hasEqualState
+	round := l.rank.observations[min(l.observationCount, len(l.rank.observations)):]
+	l.start, l.observationCount = state.progress, len(l.rank.observations)
 	var hasTimedOut bool
 	switch {
 	case s.hasEnded:
@@ -96,12 +104,13 @@ func (l *Loop) EndIteration(hasEqualState bool, remainingCount int) (skippedCoun
 	case isUnchanged:
 		skippedCount, hasTimedOut = s.linearization.skippedCounts[timeoutKey{l.rank.index, state.operationCount, l.id}]
 	}
-	l.hasTimedOut = l.hasTimedOut || hasTimedOut
-	isAtLimit := (l.hasTimedOut || repeatsReads) && skippedCount == remainingCount
-	// A loop that repeats its reads and changes only local state has a limit that is not known here.
-	if l.isPoll && (isAtLimit || repeatsReads && onlyReads && !hasEqualState) {
-		state.hasTimedOut, state.timeoutChangeCount = true, state.changeCount
+	// The search erases the unchanged iterations that do not count towards the limit.
+	isRetry := (!isUnchanged || skippedCount == remainingCount) &&
+		slices.EqualFunc(l.previousRound, round, observation.isRepeatedBy)
+	if l.isPoll && (hasTimedOut || isRetry) {
+		l.rank.beginAwait(round)
 	}
+	l.previousRound = round
 	return skippedCount
 }
 

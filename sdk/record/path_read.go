@@ -17,7 +17,10 @@ func TraceRead(rank Rank, name, readPath string, site Site) (endRead func()) {
 	}
 	traced.read = pathRead{name, path.Clean(readPath), site}
 	traced.operationID++
+	traced.resultHash = 0
+	firstEvent := int32(len(traced.recorder.trace.Events))
 	return func() {
+		traced.addObservation(observedObject{path: traced.read.path}, site, firstEvent)
 		traced.operationID++
 		traced.finishedReads[traced.read] = traced.segmentIndex + 1
 		traced.read = pathRead{}

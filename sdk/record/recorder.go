@@ -153,9 +153,11 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 		}
 	}
 	r.beginPlan(selected)
+	r.detectsAwaits, r.awaitEvents = job.RankCount > 1 && job.DescribeRequest != nil, map[awaitKey]int32{}
 	if err := r.runRanks(ctx, job.RankCount, job.Run); err != nil {
 		return err
 	}
+	r.timedOutProcesses = r.findTimeouts()
 	if r.fault != nil {
 		return r.runNextJob(ctx, job)
 	}
@@ -211,6 +213,10 @@ type recorder struct {
 	sizeLimit, declaredBytes int
 	// hasRankError is whether the trace has an event for which IsRankError holds.
 	hasRankError bool
+	// detectsAwaits requires a job whose other schedules can be searched. awaitEvents has the observation.firstEvent of
+	// the first await of each rank for each object.
+	detectsAwaits bool
+	awaitEvents   map[awaitKey]int32
 	// stepper, unless nil, schedules the ranks. It is plan.stepper from the end of the setup.
 	stepper *stepper
 	// fault is nil outside a search of faults.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,17 +55,12 @@ type steppedRank struct {
 	// dataHash is that of the Data of the call with the index hashedCallCount - 1.
 	hashedCallCount int32
 	dataHash        uint64
-	// timeoutChangeCount is changeCount at the last timeout of a loop, if hasTimedOut.
-	hasTimedOut        bool
-	timeoutChangeCount int
 }
 
 // progress accumulates what a rank has done.
 type progress struct {
 	// changeCount counts the changes of shared state, the marks and the barriers.
 	stepCount, changeCount int
-	// readHash is the sum of the hashes of the paths of the reads and refused calls.
-	readHash uint64
 }
 
 func newStepper(job Job) *stepper {
@@ -141,9 +135,6 @@ func (s *stepper) beginStep(rank *tracedRank, isRequest bool) error {
 	state := &s.ranks[rank.index]
 	if state.operationCount == 0 || state.operationID != rank.operationID {
 		state.operationID, state.operationCount, state.retryCount = rank.operationID, state.operationCount+1, 0
-		if rank.read.path != "" {
-			state.readHash += xxh3.HashString(rank.read.path)
-		}
 	}
 	if isRequest || s.runningRank != rank {
 		s.isReady[rank.index] = true
@@ -223,19 +214,14 @@ func (s *stepper) beginReturn(rank *tracedRank, isSuccessful bool) (endReturn fu
 	// A mkdir has equally many steps whether or not it succeeds, as IgnoreWinner requires.
 	hasStep := isSuccessful && !slices.Contains([]string{"barrier", "open", "read", "mkdir"}, name)
 	if !hasStep || s.beginStep(rank, false) != nil {
-		return func() {
-			if s.endStep(rank); !s.hasEnded && (!isSuccessful || name == "read") {
-				call := &recorded.Calls[index]
-				s.ranks[rank.index].readHash += xxh3.HashStringSeed(call.Path, uint64(call.Offset))
-			}
-		}
+		return func() { s.endStep(rank) }
 	}
 	return func() {
 		if name == "mark" {
 			s.ranks[rank.index].changeCount++
 		}
 		// No crash tells whether a change has returned.
-		if !slices.Contains([]string{"create", "write", "truncate", "mkdir", "rmdir", "rename", "unlink"}, name) {
+		if !slices.Contains(changeNames, name) {
 			s.openStep.Effect = s.hashCall(rank, index)
 		}
 		s.steps[len(s.steps)-1].isReturn = true
@@ -279,21 +265,13 @@ func (s *stepper) enterBarrier(rank *tracedRank, isLast bool) {
 	}
 }
 
-// endRank is called when rank has returned. It records its error, unless that only reports the timeout of a loop: the
-// program itself raises it, or the rank has changed nothing since then.
+// endRank is called when rank has returned, and records its error.
 func (s *stepper) endRank(rank *tracedRank) error {
 	s.endStep(rank)
 	if _, isLimit := errors.AsType[LimitError](rank.result); isLimit {
 		return rankError{rank.result}
 	}
-	if rank.result == nil {
-		return nil
-	}
-	state := &s.ranks[rank.index]
-	_, isErrno := errors.AsType[syscall.Errno](rank.result)
-	if state.hasTimedOut && (!isErrno || state.changeCount == state.timeoutChangeCount) {
-		rank.recorder.hasRankError = true // The ranks that wait for this one have no error of their own.
-	} else {
+	if rank.result != nil {
 		rank.recorder.addRankError(rank, rank.result)
 	}
 	return nil

@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -42,6 +45,7 @@ type tracedRank struct {
 	// refusedCall is the last call if it has failed, or zero. refusedSegmentIndex is the segmentIndex after it.
 	refusedCall         callAttempt
 	refusedSegmentIndex int
+	awaitState
 
 	next   func() (struct{}, bool)
 	stop   func()
@@ -113,6 +117,14 @@ func (t *tracedRank) hasLeftSegment(s *segment) bool {
 func (t *tracedRank) AcceptPieces() {}
 
 func (t *tracedRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	responses, err := t.exchangeRequests(requests)
+	for index := 0; t.recorder.detectsAwaits && index < len(responses); index++ {
+		t.resultHash = xxh3.HashSeed(responses[index], t.resultHash)
+	}
+	return responses, err
+}
+
+func (t *tracedRank) exchangeRequests(requests []wire.Request) ([][]byte, error) {
 	if len(requests) == 0 {
 		return nil, nil
 	}
@@ -162,7 +174,7 @@ func (t *tracedRank) BeginCall(name string, site Site) {
 		Name: name, Rank: int32(t.index), Parent: t.getCurrentCall(), Site: r.getSiteIndex(site),
 		Begin: r.addEvent(trace.Event{Op: trace.CallBegin, Process: t.process, Call: index}),
 	})
-	t.openCalls = append(t.openCalls, index)
+	t.openCalls, t.resultHash = append(t.openCalls, index), 0
 	t.operationID++
 	t.segmentIndex++
 }
@@ -196,6 +208,11 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 		r.trace.Calls[index].Name, r.trace.Calls[index].Created = trace.FailedPrefix+details.Name, false
 	default:
 		r.failedCalls[index] = true
+	}
+	if (!isSuccessful || details.Name == "read") && details.Site != trace.None {
+		t.addObservation(observedObject{details.Path, details.FileID}, r.trace.Sites[details.Site], details.Begin)
+	} else if slices.Contains(changeNames, details.Name) {
+		t.hasChanged = true
 	}
 	attempt := callAttempt{details.Name, details.Path, details.NewPath, details.Site}
 	// The number of retries depends on the schedule, so it must not change the later segment IDs of the phase.

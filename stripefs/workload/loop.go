@@ -56,6 +56,7 @@ func (t *loopTracker) beginMethod(name string) {
 	if t.lastCall.name = name; caller.Callable().Name() != "attempt" || position.line > 0 {
 		t.lastCall.position = position
 	}
+	record.DeclareCallDepth(t.rank, t.thread.CallStackDepth())
 	if name == "barrier" {
 		t.declareBarrierState()
 	}

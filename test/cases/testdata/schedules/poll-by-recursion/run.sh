@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A poll that retries by recursion reports its timeout as a finding. Release 71c2008 passes it.
-# known-bug
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The timeout of a correct poll with 100 attempts is a finding if an execution for the layer of the file system reaches it.
 # docs/schedules.md says that it is none, whatever the limit.
-# known-bug
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"

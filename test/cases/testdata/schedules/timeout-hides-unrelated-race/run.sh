@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After a bounded poll for an optional file that no rank creates, the error of an unrelated race is no finding.
 # Release 71c2008 reports it.
-# known-bug
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"
