@@ -7,7 +7,7 @@ From the project's own records. It stays, because no fix keeps the promise about
 
 B and C have the same disks and exchange the same messages in both. Any rule that continues in the second loses an acknowledged job in the first,
 where only a minority has lost its disk. A logged exclusion of the dead member would help only if it had died well before the restart, and is a
-second membership protocol; see [replication](replication.md). `TestRestartedMemberRejoinsWhileAnotherIsDead` is marked as a known bug.
+second membership protocol; see [replication](replication.md). It is a limit, which `TestRestartedMemberWaitsWhileAnotherIsDead` pins.
 
 `ApplyConfChange` outside the log (K31) stays too. It is the library's only way to lower a follower's match index, no failure is known, and
 the simulation fails at seed 0 without it.

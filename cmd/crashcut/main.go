@@ -21,7 +21,8 @@ func main() {
 		return
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// After the first signal, a second one has its default effect.
+	// A second interrupt has its default effect. A second SIGTERM has none, because Slurm repeats it.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	os.Exit(cli.Execute(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -64,7 +63,7 @@ func newStatusCommand() *cobra.Command {
 		for _, rejection := range list.Rejections {
 			printError(c.ErrOrStderr(), c.describeRejection(rejection))
 		}
-		return printStatuses(c.OutOrStdout(), c.orderJobs(list), c.reporting.isJSON)
+		return c.printStatuses(c.orderJobs(list))
 	})
 	c.Flags().BoolVar(&c.reporting.isJSON, "json", false, "print one JSON object per job per line")
 	return c.Command
@@ -76,7 +75,7 @@ func newCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printStatuses(c.OutOrStdout(), c.orderJobs(list), c.reporting.isJSON)
+		return c.printStatuses(c.orderJobs(list))
 	})
 	c.Flags().BoolVar(&c.reporting.isJSON, "json", false, "print one JSON object per job per line")
 	return c.Command
@@ -155,17 +154,24 @@ func (c *jobCommand) describeRejection(rejection api.Entry) error {
 
 type jsonStatus struct {
 	report.Report
-	ReplacedBy string `json:"replaced_by,omitempty"`
+	ReplacedBy        string    `json:"replaced_by,omitempty"`
+	EstimatedBatchEnd time.Time `json:"estimated_batch_end,omitzero"`
 }
 
-func printStatuses(output io.Writer, jobs []api.Job, isJSON bool) error {
-	if isJSON {
+func (c *jobCommand) printStatuses(jobs []api.Job) error {
+	output := c.OutOrStdout()
+	var ends map[batchKey]time.Time
+	if len(c.selection.JobIDs) == 0 { // Only then does jobs have whole batches.
+		ends = estimateBatchEnds(jobs, time.Now())
+	}
+	if c.reporting.isJSON {
 		var failures error
 		for _, current := range jobs {
-			failures = errors.Join(failures, json.NewEncoder(output).Encode(jsonStatus{current.Report, current.ReplacedBy}))
+			failures = errors.Join(failures, json.NewEncoder(output).Encode(jsonStatus{current.Report, current.ReplacedBy, ends[getBatchKey(current)]}))
 		}
 		return failures
 	}
+	defer printBatchEnds(c.ErrOrStderr(), jobs, ends)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "JOB\tNAME\tBATCH\tSTATUS\tAGE\tSTATES\tPROCESSED\tFINDINGS\tLABEL")
 	for _, current := range jobs {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -11,8 +10,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // These tests script the peers of slot 0, for interleavings that the simulation in package
@@ -219,13 +216,12 @@ func TestLaggingFollowerGetsItsEntriesOncePerRetry(t *testing.T) {
 	}
 }
 
-func TestRestartedMemberRejoinsWhileAnotherIsDead(t *testing.T) {
-	node := newTestNode(t, State{Members: make([]Member, 3)})
-	var violation error
-	if exchangeMessage(t, node, Envelope{From: 1, Term: 5, IsCurrent: true}, nil); node.raft == nil {
-		violation = errors.New("the member waits for the third")
+// The dead member may be the only other one with an entry that this node has acknowledged and lost.
+func TestRestartedMemberWaitsWhileAnotherIsDead(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 3), Origin: Established})
+	if exchangeMessage(t, node, Envelope{From: 1, Term: 5, IsCurrent: true}, nil); node.raft != nil {
+		t.Error("the member has started without the report of the third")
 	}
-	testutil.ExpectKnownBug(t, "With three coordinators, one dead and another restarting, the cluster waits", violation)
 }
 
 type slowStorage struct{ nullMachine }
