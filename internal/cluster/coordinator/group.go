@@ -34,7 +34,7 @@ type groupDescription struct {
 	// IsUpgrading means that it has the directory of an earlier release, and no slot yet.
 	IsUpgrading bool `json:"is_upgrading"`
 	IsFounding  bool `json:"is_founding"`
-	// Release is its ledger.LatestRelease.
+	// Release is its Config.Release.
 	Release ledger.Release `json:"release"`
 	// Peers is its sorted Config.Peers.
 	Peers []string `json:"peers"`
@@ -55,7 +55,7 @@ func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, er
 	return groupDescription{
 		Address: s.config.Address, Members: members, AppliedIndex: status.AppliedIndex,
 		IsUpgrading: hasEarlierLedger && members == nil, Peers: sortAddresses(s.config.Peers),
-		IsFounding: status.Origin == replication.Founding, Release: ledger.LatestRelease,
+		IsFounding: status.Origin == replication.Founding, Release: s.config.Release,
 	}, nil
 }
 

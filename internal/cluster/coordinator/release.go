@@ -28,16 +28,16 @@ func (s *Server) migrateLedger(ctx context.Context) error {
 
 // raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release.
 func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
-	if s.getRelease().Includes(ledger.LatestRelease) || s.requireLeadership() != nil {
+	if s.getRelease().Includes(s.config.Release) || s.requireLeadership() != nil {
 		return
 	}
 	addresses := s.getStatus().GetAddresses()
 	peers, err := s.describePeers(ctx, addresses)
-	if err != nil || slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(ledger.LatestRelease) }) {
+	if err != nil || slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(s.config.Release) }) {
 		return
 	}
-	if _, err := s.proposeCommand(ctx, ledger.Command{Release: ledger.LatestRelease}); err == nil {
-		s.config.Logger.Info("all coordinators are upgraded; the earlier release cannot start again", "release", ledger.LatestRelease)
+	if _, err := s.proposeCommand(ctx, ledger.Command{Release: s.config.Release}); err == nil {
+		s.config.Logger.Info("all coordinators are upgraded; the earlier release cannot start again", "release", s.config.Release)
 	}
 }
 

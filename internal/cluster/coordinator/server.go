@@ -55,6 +55,8 @@ type Config struct {
 	// FoundingToken is needed by one coordinator, at the first start of a cluster.
 	FoundingToken credentials.FoundingToken
 
+	// Release is the latest one to which the coordinator lets its cluster upgrade. The default is ledger.LatestRelease.
+	Release          ledger.Release
 	Limits           ledger.Limits
 	MinimumFreeBytes int64
 	// Retention is how long a final job is kept, and BlobGracePeriod how long a blob that no job names.
@@ -198,6 +200,7 @@ func (c *Config) setDefaults() {
 	c.Limits.DeveloperJobCount = cmp.Or(c.Limits.DeveloperJobCount, DefaultLimits.DeveloperJobCount)
 	c.Limits.PendingUnitCount = cmp.Or(c.Limits.PendingUnitCount, DefaultLimits.PendingUnitCount)
 	c.Limits.RetainedJobCount = cmp.Or(c.Limits.RetainedJobCount, DefaultLimits.RetainedJobCount)
+	c.Release = cmp.Or(c.Release, ledger.LatestRelease)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, DefaultSnapshotThreshold)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -28,8 +28,9 @@ func (l *Ledger) recordWorkers(changes []api.Worker, now time.Time) {
 		}
 		if delete(l.Workers, change.Name); change.State == api.WorkerLost {
 			change.LostAt = now
-			losses := slices.DeleteFunc(l.WorkerLosses, func(loss WorkerLoss) bool { return loss.Name == change.Name })
-			l.WorkerLosses = append(losses[max(0, len(losses)+1-maximumLostWorkerCount):], WorkerLoss{change, l.Uptime})
+			l.WorkerLosses = slices.DeleteFunc(l.WorkerLosses, func(loss WorkerLoss) bool { return loss.Name == change.Name })
+			excessCount := max(0, len(l.WorkerLosses)+1-maximumLostWorkerCount)
+			l.WorkerLosses = append(l.WorkerLosses[excessCount:], WorkerLoss{change, l.Uptime})
 		}
 	}
 }
