@@ -12,9 +12,10 @@ import (
 const (
 	// OptionsCall has the layout in NewPath, and Options.Keep in Offset.
 	OptionsCall = "checkpoint_options"
-	// PendingCall and DurableCall have the step in Offset.
-	PendingCall = "checkpoint_pending"
-	DurableCall = "checkpoint_durable"
+	// PendingCall, DurableCall and RetainedCall have the step in Offset.
+	PendingCall  = "checkpoint_pending"
+	DurableCall  = "checkpoint_durable"
+	RetainedCall = "checkpoint_retained"
 )
 
 // DeclarePending states, on any rank inside Save, that the return of Save does not make step durable.
@@ -26,6 +27,12 @@ func DeclarePending(session *stripefs.Session, directory string, step int64) {
 // DeclareDurable states, on any rank, that a pending step has become durable for all ranks.
 func DeclareDurable(session *stripefs.Session, directory string, step int64) {
 	_ = session.TraceCall(record.Call{Name: DurableCall, Path: path.Clean(directory), Offset: step}, skipCall)
+}
+
+// DeclareRetained states, on any rank inside Save, that the library's retention rule keeps an earlier step beyond Options.Keep.
+// That step must then stay listed and readable until a Save omits the declaration, and be removed afterwards.
+func DeclareRetained(session *stripefs.Session, directory string, step int64) {
+	_ = session.TraceCall(record.Call{Name: RetainedCall, Path: path.Clean(directory), Offset: step}, skipCall)
 }
 
 // declareOptions states the retention that the caller of Save has asked for.

@@ -223,6 +223,9 @@ func (j judge) checkRetention(directory *checkpointDirectory, latest *savedStep)
 			return err
 		} else if isPromised {
 			expected := fmt.Sprintf("step %d, because step %d was saved with keep=%d", step.number, newest.number, newest.keep)
+			if slices.Contains(newest.declaredNumbers, step.number) {
+				expected = fmt.Sprintf("step %d, which the Save of step %d has declared as retained", step.number, newest.number)
+			}
 			return newFailure(damageRetainedStepLost, directory.path, expected, "a list without it")
 		}
 	}

@@ -21,8 +21,9 @@ type savedStep struct {
 	// layout and keep are zero unless the library has declared them.
 	layout checkpoint.Layout
 	keep   int
-	// retained holds the earlier steps that keep covers, oldest first.
-	retained []*savedStep
+	// retained holds the earlier steps that keep or declaredNumbers cover, oldest first.
+	retained        []*savedStep
+	declaredNumbers []int64
 	// isPending is whether the library has declared that the return of Save promises nothing.
 	isPending bool
 	// started and returned are met if the call of any rank has.
@@ -84,6 +85,8 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 			saved.isVerbatim = saved.isVerbatim || bytes.Equal(call.Data, saved.call.Data)
 		case call.Name == checkpoint.OptionsCall && step != nil:
 			step.layout, step.keep = checkpoint.Layout(call.NewPath), int(call.Offset)
+		case call.Name == checkpoint.RetainedCall && step != nil:
+			step.declaredNumbers = append(step.declaredNumbers, call.Offset)
 		case (call.Name == checkpoint.PendingCall || call.Name == checkpoint.DurableCall) && directories[call.Path] != nil:
 			directories[call.Path].addDeclaration(call)
 		}
@@ -185,13 +188,18 @@ func (h *history) indexSteps(directory *checkpointDirectory) {
 		step.superseded = directory.anyDurable
 		directory.anyDurable = h.uniteConditions(step.durable, step.superseded)
 	}
-	first := 0
+	first, stepsByNumber := 0, map[int64]*savedStep{}
 	for index, step := range directory.steps {
 		// A number that does not increase means that the program has removed the checkpoint.
 		if first = max(first, index+1-max(step.keep, 1)); index > 0 && step.number <= directory.steps[index-1].number {
 			first = index
 		}
-		step.retained = directory.steps[first:index]
+		step.retained, stepsByNumber[step.number] = directory.steps[first:index], step
+		for _, number := range step.declaredNumbers {
+			if declared := stepsByNumber[number]; declared != nil {
+				step.retained = append([]*savedStep{declared}, step.retained...)
+			}
+		}
 	}
 }
 

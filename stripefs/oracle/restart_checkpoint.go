@@ -33,6 +33,7 @@ type checkpointRestart struct {
 	// followsAbandonedStep means that the crash has interrupted the first Save after a copied or abandoned step. The library
 	// then promises no earlier step, so the only requirement is that it can save again.
 	followsAbandonedStep bool
+	retention            declaredRetention
 }
 
 func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDirectory) []task.Scenario {
@@ -201,6 +202,7 @@ func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, ke
 	data := append(slices.Clip(prefix), bytes.Repeat(fmt.Appendf(nil, "step %d of rank %d;", number, session.GetRank()), 8)...)
 	options := checkpoint.Options{Directory: r.directory.path, Step: number, Layout: r.getLastStep().getLayout(), Keep: keep}
 	session.SetNextSite(record.GetFunctionSite(checkpoint.Save))
+	session.SetCallAmender(func(call *record.Call) { r.retention.addCall(number, call) })
 	err := checkpoint.Save(session, data, options)
 	if err == nil {
 		return nil
@@ -230,12 +232,8 @@ func (r *checkpointRestart) saveAgain(session *stripefs.Session) error {
 	if session.GetRank() != 0 {
 		return nil
 	}
-	listed, err := checkpoint.ListSteps(session.GetClient(), r.directory.path)
-	// The step before a pending one is its fallback, whatever keep is.
-	if err == nil && len(listed) > keep && (!last.isPending || len(listed) > keep+1) {
-		err = newFailure(damageStepNotPruned, r.directory.path, fmt.Sprintf("at most keep=%d steps", keep), fmt.Sprint(len(listed)))
-	}
-	return attributeError(wrapError(err, damageRestoreFailed, r.directory.path), checkpoint.Save)
+	_, err := r.listExemptSteps(session, keep)
+	return err
 }
 
 // saveLater skips the interrupted step, and saves two more than keep. No data file from before the crash may remain then.
@@ -253,48 +251,17 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 			return err
 		}
 	}
-	if session.GetRank() == 0 {
-		if err := r.checkPruning(session); err != nil {
-			return err
-		}
+	if session.GetRank() != 0 {
+		return nil
 	}
-	return r.checkDeclaredKeep(session, last.number+int64(keep+3))
+	return cmp.Or(r.checkPruning(session, keep), r.checkDeclaredKeep())
 }
 
-// checkDeclaredKeep saves steps from number on, with more than the declared keep and with each less that would prune a step.
-// A Go program calls Save directly, so its trace has only the keep that the library declares.
-func (r *checkpointRestart) checkDeclaredKeep(session *stripefs.Session, number int64) error {
-	defer session.SetCallAmender(nil)
-	keeps := []int{min(r.getLastStep().keep, math.MaxInt-1) + 1, 1}
-	for keep := 2; keep < r.getLastStep().keep && keep <= len(r.directory.steps); keep++ {
-		keeps = append(keeps, keep)
-	}
-	for index, keep := range keeps {
-		declared := keep
-		session.SetCallAmender(func(call *record.Call) {
-			if call.Name == checkpoint.OptionsCall {
-				declared = int(call.Offset)
-			}
-		})
-		if err := r.saveStep(session, number+int64(index), keep, nil); err != nil {
-			return nil //nolint:nilerr // A library may refuse a value that the program has not used.
-		}
-		if declared != keep {
-			damage := damageRetainedStepLost
-			if declared > keep {
-				damage = damageStepNotPruned
-			}
-			failure := newFailure(damage, r.directory.path, fmt.Sprintf("keep=%d, as the caller has asked", keep), fmt.Sprintf("keep=%d", declared))
-			return attributeError(failure, checkpoint.Save)
-		}
-	}
-	return nil
-}
-
-func (r *checkpointRestart) checkPruning(session *stripefs.Session) error {
+func (r *checkpointRestart) checkPruning(session *stripefs.Session, keep int) error {
+	exemptNumbers, listErr := r.listExemptSteps(session, keep)
 	var names []string
 	for _, step := range r.started {
-		if r.hasMet(step.abandoned) {
+		if r.hasMet(step.abandoned) || slices.Contains(exemptNumbers, step.number) {
 			continue
 		}
 		for rank := range step.ranks {
@@ -311,5 +278,5 @@ func (r *checkpointRestart) checkPruning(session *stripefs.Session) error {
 		}
 		return attributeError(newFailure(damageStepNotPruned, name, "no file of a step that keep excludes", "this one"), checkpoint.Save)
 	}
-	return nil
+	return listErr
 }

@@ -193,7 +193,7 @@ func TestLibraryThatMisdeclaresOneKeepFails(t *testing.T) {
 		return programPath + ".trace"
 	}
 	requireOneFinding(t, "--target", targetPath, recordProgram(3))
-	expectFalsePass(t, "a library can replace one large keep of a Go program", "--target", targetPath, recordProgram(9))
+	requireOneFinding(t, "--target", targetPath, recordProgram(9))
 }
 
 // The first workloads of a suite have no fsync, so --fail-fast stops at such a finding.
