@@ -52,7 +52,8 @@ func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
 		if err := restartServers(rank, getNoCallLimit); err != nil {
 			return err
 		}
-		_, err := stripefs.NewClient(rank).ListPath("/")
+		// Any message starts the handshake. The activation that a client would add changes nothing that outlives Recover.
+		_, err := stripefs.NewMemberNetwork(rank).Exchange([]wire.Request{{Message: []byte{0}}})
 		return attributeError(wrapError(err, damageStartFailed, "/"), stripefs.StartMember)
 	})
 }
