@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -74,8 +73,8 @@ type objectNames struct {
 	replacements map[uint64]uint64
 	// creationCounts is indexed by the location of an entry.
 	creationCounts map[uint64]uint64
-	// filters is the argument of SetNameFilters.
-	filters map[string]func(name string) bool
+	// directories has the directory in which each new object was created.
+	directories map[uint64]uint64
 }
 
 func (n objectNames) getCanonicalID(id uint64) uint64 {
@@ -102,28 +101,12 @@ func (n objectNames) getKey(footprint Footprint) uint64 {
 	return hashPair(n.getLocation(footprint.Postcondition.Variable), footprint.Postcondition.Value)
 }
 
-// addIncrements counts the entries of footprint for each filter. A rename that keeps a count increments nothing.
-func (n objectNames) addIncrements(step *schedule.Step, footprint Footprint) {
-	for _, key := range slices.Sorted(maps.Keys(n.filters)) {
-		addEntries := func(kind int, entries, opposite []Variable) {
-			for _, entry := range entries {
-				cancelsEntry := func(other Variable) bool { return other.ObjectID == entry.ObjectID && n.filters[key](other.Name) }
-				if n.filters[key](entry.Name) && !slices.ContainsFunc(opposite, cancelsEntry) {
-					location := n.getLocation(Variable{ObjectID: entry.ObjectID, Kind: kind, Name: key})
-					step.Accesses = append(step.Accesses, schedule.Access{Location: location, Mode: schedule.Increment})
-				}
-			}
-		}
-		addEntries(additionCounter, footprint.AddedEntries, footprint.RemovedEntries)
-		addEntries(removalCounter, footprint.RemovedEntries, footprint.AddedEntries)
-	}
-}
-
 // addFootprint adds footprint to step, and names the object that it has created.
 func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 	if footprint.CreatedID != 0 {
 		location := n.getLocation(footprint.CreatedEntry)
 		n.creationCounts[location]++
+		n.directories[footprint.CreatedID] = footprint.CreatedEntry.ObjectID
 		n.replacements[footprint.CreatedID] = hashPair(location, n.creationCounts[location])
 	}
 	firstIndex := len(step.Accesses)
@@ -132,7 +115,7 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 			Location: n.getLocation(access.Variable), Mode: access.Mode, Start: access.Start, End: access.End,
 		})
 	}
-	if n.addIncrements(step, footprint); footprint.IsVolatile {
+	if footprint.IsVolatile {
 		return
 	}
 	if slices.ContainsFunc(step.Accesses[firstIndex:], schedule.Access.IsChange) {
@@ -140,6 +123,11 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint Footprint) {
 	}
 	for _, id := range footprint.ChangedIDs {
 		step.ChangedObjects = append(step.ChangedObjects, n.getCanonicalID(id))
+		isContent := func(access Access) bool { return access.ObjectID == id && access.IsContent }
+		if slices.ContainsFunc(footprint.Accesses, isContent) {
+			id = n.directories[id]
+		}
+		step.Journals = append(step.Journals, n.getCanonicalID(id))
 	}
 	if footprint.SyncedID != 0 {
 		step.SyncedObject = n.getCanonicalID(footprint.SyncedID)

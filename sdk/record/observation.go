@@ -10,19 +10,11 @@ import (
 // The interpreter of a program uses this file to tell a ClassRecorder how little of a result the program observes.
 // Its functions require IsControlled.
 
-// The values of Variable.Kind that count the names that a phase has added to a directory, and removed from it.
-const additionCounter, removalCounter = -1, -2
-
 // SetDiscardsContent says whether the program discards the sizes and data that rank reads from now on. Such a read
 // commutes with writes.
 func SetDiscardsContent(rank Rank, discardsContent bool) {
 	traced := rank.(*tracedRank)
 	traced.recorder.stepper.ranks[traced.index].discardsContent = discardsContent
-}
-
-// SetNameFilters declares the predicates by which the program counts names in listings, before any rank has a step.
-func SetNameFilters(rank Rank, filters map[string]func(name string) bool) {
-	rank.(*tracedRank).recorder.stepper.names.filters = filters
 }
 
 // IgnoreWinner says that the program continues alike whether the last call of rank, a mkdir, has made its directory or
@@ -35,7 +27,7 @@ func IgnoreWinner(rank Rank) {
 
 // ListingObserver is a function of a listing whose result is all that the program uses of it.
 type ListingObserver struct {
-	// Count is the number of listed names that satisfy the predicate with the key Filter.
+	// Count is the number of listed names that satisfy Filter, which is empty or has been passed to FilterListing.
 	Count  int64
 	Filter string
 	// HasSameResult reports whether the result would be the same if count replaced Count.
@@ -51,35 +43,42 @@ const maximumProbeCount = 1024
 func ObserveListing(rank Rank, observer ListingObserver) {
 	s := rank.(*tracedRank).recorder.stepper
 	listing := s.lastFootprint.Listing
-	if s.controller == nil || listing == nil {
+	if listing == nil || !s.hasFilter(observer.Filter) {
 		return
 	}
 	var reads []schedule.Access
-	addRead := func(variable Variable, start int64) {
-		reads = append(reads, schedule.Access{Location: s.names.getLocation(variable), Start: start, End: math.MaxInt64})
+	addRead := func(variable Variable, start, end int64) {
+		reads = append(reads, schedule.Access{Location: s.names.getLocation(variable), Start: start, End: end})
 	}
-	if usesCount, _ := observer.GetUses(); usesCount {
+	if usesCount, _ := observer.GetUses(); usesCount && s.controller.GetTask().IsExact {
+		return
+	} else if usesCount {
 		counters := [2]Variable{
 			{ObjectID: listing.Entry.ObjectID, Kind: additionCounter, Name: observer.Filter},
 			{ObjectID: listing.Entry.ObjectID, Kind: removalCounter, Name: observer.Filter},
 		}
 		countChanges := func(index int) int64 { return s.controller.CountIncrements(s.names.getLocation(counters[index])) }
 		for index, direction := range []int64{1, -1} {
-			// Another schedule can lack each change in the opposite direction.
+			// Another schedule can lack each change in the opposite direction, unless the listing follows it.
 			margin := observer.measureMargin(direction) - countChanges(1-index)
-			if margin < 0 || s.controller.IsExact() {
-				return
+			if margin < 0 {
+				addRead(counters[1-index], 0, -margin)
 			}
-			addRead(counters[index], countChanges(index)+margin)
+			addRead(counters[index], countChanges(index)+max(margin, 0), math.MaxInt64)
 		}
 	}
 	_, names := observer.GetUses()
 	for _, name := range names {
-		addRead(Variable{ObjectID: listing.Entry.ObjectID, Kind: listing.Entry.Kind, Name: name}, 0)
+		addRead(Variable{ObjectID: listing.Entry.ObjectID, Kind: listing.Entry.Kind, Name: name}, 0, math.MaxInt64)
 	}
+	s.replaceRead(listing.getNames(observer.Filter), reads...)
+}
+
+// replaceRead replaces the read of variable in the last request.
+func (s *stepper) replaceRead(variable Variable, reads ...schedule.Access) {
 	s.controller.ReviseLastAccesses(func(step *schedule.Step) {
-		isListing := func(access schedule.Access) bool { return access.Location == s.names.getLocation(listing.Names) }
-		step.Accesses = append(slices.DeleteFunc(step.Accesses, isListing), reads...)
+		isReplaced := func(access schedule.Access) bool { return access.Location == s.names.getLocation(variable) }
+		step.Accesses = append(slices.DeleteFunc(step.Accesses, isReplaced), reads...)
 	})
 }
 

@@ -36,6 +36,7 @@ type stepper struct {
 	openStep *schedule.Step
 	// lastFootprint is that of the last request of the last call, if it has one.
 	lastFootprint Footprint
+	filters       []nameFilter
 	// lockCount is the number of locks that runningRank holds.
 	lockCount int
 	// hasEnded is whether no rank will be selected again. The ranks that wait then only unwind.
@@ -66,7 +67,7 @@ type progress struct {
 func newStepper(job Job) *stepper {
 	return &stepper{
 		describeRequest: job.DescribeRequest,
-		names:           objectNames{replacements: map[uint64]uint64{}, creationCounts: map[uint64]uint64{}},
+		names:           objectNames{map[uint64]uint64{}, map[uint64]uint64{}, map[uint64]uint64{}},
 		ranks:           make([]steppedRank, job.RankCount), isReady: make([]bool, job.RankCount),
 		states: make([]schedule.Hash, job.RankCount), barrierStates: make([]schedule.Hash, job.RankCount),
 		isPhasePending: true,
@@ -197,6 +198,7 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 			s.openStep.IdempotenceKey = s.names.getKey(footprint)
 		}
 		s.names.addFootprint(s.openStep, footprint)
+		s.addFilteredChanges(footprint)
 		if s.lockCount += footprint.LockCount; s.lockCount == 0 && len(s.openStep.Accesses) > 0 {
 			s.endStep(rank)
 		}

@@ -53,9 +53,12 @@ type loopSite struct {
 func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, error) {
 	instrumented := &instrumentedScript{liveSets: map[sourcePosition]liveSet{}, isDiscarded: map[sourcePosition]bool{}}
 	loaded, err := script.LoadRewritten(ctx, s.Source, func(file *syntax.File, predeclared starlark.StringDict) {
-		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook, observeHook} {
+		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook, observeHook, filterHook} {
 			predeclared[hook.Name()] = hook
 		}
+		text := splitSource(s.Source.Files[file.Path])
+		text.removeRedundantGuards(file)
+		text.wrapFilters(file)
 		analyses := map[*syntax.DefStmt]*liveness{}
 		var functions []*syntax.DefStmt
 		syntax.Walk(file, func(node syntax.Node) bool {
@@ -78,6 +81,7 @@ func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, err
 			instrumented.rewriteBlock(function.Body, analyses[function])
 		}
 		wrapObservers(file)
+		addShortCircuits(file)
 	})
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func (s *instrumentedScript) startTracker(thread *starlark.Thread, rank record.R
 		state = fmt.Append(nil, rank.GetIndex())
 	}
 	record.DeclareState(rank, state, true)
-	record.SetNameFilters(rank, map[string]func(string) bool{"": func(string) bool { return true }})
+	record.SetFilterCompiler(rank, compileFilter)
 	thread.SetLocal(trackerKey, &loopTracker{script: s, thread: thread, rank: rank, firstLoopID: xxh3.Hash(state)})
 }
 
@@ -53,7 +53,7 @@ func (t *loopTracker) beginMethod(name string) {
 	caller := t.thread.DebugFrame(1)
 	position := convertPosition(caller.Position())
 	record.SetDiscardsContent(t.rank, t.script.isDiscarded[position])
-	if t.lastCall.name = name; caller.Callable().Name() != "attempt" || position.line > 0 {
+	if t.lastCall.name, t.lastCall.filter = name, ""; caller.Callable().Name() != "attempt" || position.line > 0 {
 		t.lastCall.position = position
 	}
 	record.DeclareCallDepth(t.rank, t.thread.CallStackDepth())

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"slices"
 
 	"go.starlark.net/syntax"
@@ -10,27 +11,48 @@ import (
 // rewrites `OBSERVER[OPERAND]` as `<observe>(OPERAND, lambda <result>: OBSERVER[<result>])`, so that observeHook can
 // evaluate it on other results too. OPERAND is an observable call, or a variable that only holds the result of one.
 
-// findObservableCall returns the call in `io.list_dir(…)`, `len(io.list_dir(…))` or `io.attempt(…)`, or nil.
+// findObservableCall returns the call of io in a listing, which may be filtered, its length or an attempted mkdir.
+// Otherwise it returns nil.
 func findObservableCall(expression syntax.Expr) *syntax.CallExpr {
 	call, _ := expression.(*syntax.CallExpr)
 	switch name := getCalleeName(expression); {
-	case name == ".list_dir" || name == ".attempt" && len(call.Args) > 0 && isMkdir(call.Args[0]):
+	case name == ".attempt" && len(call.Args) > 0 && getMethodName(call.Args[0]) == "mkdir":
 		return call
-	case name == "len" && len(call.Args) == 1 && getCalleeName(call.Args[0]) == ".list_dir":
-		return findObservableCall(call.Args[0])
+	case name == "len" && len(call.Args) == 1:
+		expression = call.Args[0]
+	}
+	if listing := cmp.Or(getFilteredListing(expression), expression); getCalleeName(listing) == ".list_dir" {
+		return listing.(*syntax.CallExpr)
 	}
 	return nil
 }
 
-func isMkdir(expression syntax.Expr) bool {
-	method, isMethod := expression.(*syntax.DotExpr)
-	return isMethod && method.Name.Name == "mkdir"
+func getMethodName(expression syntax.Expr) string {
+	if method, isMethod := expression.(*syntax.DotExpr); isMethod {
+		return method.Name.Name
+	}
+	return ""
 }
 
-func isPure(root syntax.Node) bool {
+var pureCallees = []string{
+	"all", "any", "int", "len", "range", "str",
+	".endswith", ".format", ".isdigit", ".partition", ".removeprefix", ".removesuffix", ".split", ".startswith",
+}
+
+// isPure reports whether root calls only pureCallees and otherCallees.
+func isPure(root syntax.Node, otherCallees ...string) bool {
 	return !containsNode(root, func(node syntax.Node) bool {
-		return !slices.Contains([]string{"", "str", "len", "range", "all", "any", ".format"}, getCalleeName(node))
+		name := getCalleeName(node)
+		return name != "" && !slices.Contains(pureCallees, name) && !slices.Contains(otherCallees, name)
 	})
+}
+
+func newCall(position syntax.Position, function syntax.Expr, arguments ...syntax.Expr) syntax.Expr {
+	return &syntax.CallExpr{Fn: function, Lparen: position, Args: arguments, Rparen: position}
+}
+
+func newNegation(operand syntax.Expr) syntax.Expr {
+	return &syntax.UnaryExpr{OpPos: syntax.Start(operand), Op: syntax.NOT, X: operand}
 }
 
 // findOperand returns the observable call that root always evaluates, if the rest of root is pure, and otherwise nil.
@@ -59,10 +81,7 @@ func newObserverCall(call *syntax.CallExpr, operand syntax.Expr, parameter strin
 	observer := &syntax.LambdaExpr{
 		Lambda: position, Params: []syntax.Expr{&syntax.Ident{NamePos: position, Name: parameter}}, Body: body,
 	}
-	return &syntax.CallExpr{
-		Fn: &syntax.Ident{NamePos: position, Name: observeHook.Name()}, Lparen: position, Rparen: position,
-		Args: []syntax.Expr{operand, observer},
-	}
+	return newCall(position, &syntax.Ident{NamePos: position, Name: observeHook.Name()}, operand, observer)
 }
 
 func wrapObserver(root *syntax.Expr) {
@@ -74,11 +93,7 @@ func wrapObserver(root *syntax.Expr) {
 	}
 }
 
-func convertToBool(condition syntax.Expr) syntax.Expr {
-	position := syntax.Start(condition)
-	negation := &syntax.UnaryExpr{OpPos: position, Op: syntax.NOT, X: condition}
-	return &syntax.UnaryExpr{OpPos: position, Op: syntax.NOT, X: negation}
-}
+func convertToBool(condition syntax.Expr) syntax.Expr { return newNegation(newNegation(condition)) }
 
 func wrapCondition(condition *syntax.Expr) {
 	if findOperand(condition) != nil {

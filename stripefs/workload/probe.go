@@ -14,9 +14,7 @@ var observeHook = starlark.NewBuiltin("<observe>", func(
 	thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple,
 ) (starlark.Value, error) {
 	result, err := starlark.Call(thread, arguments[1], arguments[:1], nil)
-	// A script can have a method of its own with the name of an io method.
-	tracker, isTracked := thread.Local(trackerKey).(*loopTracker)
-	if err == nil && isTracked && tracker.lastCall.position == convertPosition(thread.DebugFrame(1).Position()) {
+	if tracker := findCallTracker(thread); err == nil && tracker != nil {
 		tracker.observeResult(arguments[0], func(other starlark.Value) bool {
 			otherResult, err := starlark.Call(thread, arguments[1], starlark.Tuple{other}, nil)
 			_, isTuple := otherResult.(starlark.Tuple) // Go cannot compare one.
@@ -30,6 +28,17 @@ var observeHook = starlark.NewBuiltin("<observe>", func(
 type ioCall struct {
 	name     string
 	position sourcePosition
+	// filter is the source of the name filter of a listing, or empty.
+	filter string
+}
+
+// findCallTracker returns nil unless the running hook has the position of the last call of io by a tracked thread.
+func findCallTracker(thread *starlark.Thread) *loopTracker {
+	tracker, isTracked := thread.Local(trackerKey).(*loopTracker)
+	if isTracked && tracker.lastCall.position == convertPosition(thread.DebugFrame(1).Position()) {
+		return tracker
+	}
+	return nil
 }
 
 // observeResult narrows t.lastCall. hasSameResult reports whether its observer treats another operand like operand.
@@ -43,7 +52,7 @@ func (t *loopTracker) observeResult(operand starlark.Value, hasSameResult func(s
 	probe := &listingProbe{count: starlark.Len(operand)}
 	hasSameCount := func(count int64) bool {
 		probe.count = int(count)
-		return hasSameResult(probe) && !probe.hasOtherUse
+		return hasSameResult(probe) && !probe.hasOtherUse && (probe.names == nil || t.lastCall.filter == "")
 	}
 	if probe.listing, _ = operand.(*starlark.List); probe.listing == nil {
 		probe.usesCount = starlark.AsInt(operand, &probe.count) == nil
@@ -51,7 +60,8 @@ func (t *loopTracker) observeResult(operand starlark.Value, hasSameResult func(s
 	}
 	if count := int64(probe.count); hasSameCount(count) {
 		record.ObserveListing(t.rank, record.ListingObserver{
-			Count: count, HasSameResult: hasSameCount, GetUses: func() (bool, []string) { return probe.usesCount, probe.names },
+			Count: count, Filter: t.lastCall.filter, HasSameResult: hasSameCount,
+			GetUses: func() (bool, []string) { return probe.usesCount, probe.names },
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
@@ -16,7 +17,7 @@ import (
 // hasContractFailure reports whether the check of a script fails on the graph of one of its classes.
 func hasContractFailure(t *testing.T, first *trace.Trace, guarantees trace.Guarantees) (hasFailure bool) {
 	t.Helper()
-	for _, class := range listClasses(t, first) {
+	for _, class := range listClasses(t, first, schedule.NewSearch(0)) {
 		class.Trace.System.Guarantees = guarantees
 		g := testutil.RequireValue(graph.Build(class.Trace, class.Edges))(t)
 		phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem())

@@ -52,12 +52,11 @@ func TestGraphOfAnExecutionHasItsOutcomes(t *testing.T) {
 }
 
 // listClasses returns all classes of the script of first.
-func listClasses(t *testing.T, first *trace.Trace) (classes []*record.Class) {
+func listClasses(t *testing.T, first *trace.Trace, search *schedule.Search) (classes []*record.Class) {
 	t.Helper()
 	job := testutil.RequireValue(workload.LoadScript(t.Context(), first.Workload))(t).NewJob(t.Context())
 	job.Workload = first.Workload
 	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return workload.StartServers(first.Servers) })
-	search := schedule.NewSearch(0)
 	for !search.GetBound().IsComplete {
 		for _, task := range search.TakeTasks() {
 			if class := testutil.RequireValue(recorder.RecordClass(t.Context(), task))(t); search.AddResult(class.Result) {
@@ -95,7 +94,7 @@ func compareClassesWithSchedules(t *testing.T, source string, options workload.O
 		executions = append(executions, recordScript(t, source, options)...)
 	}
 	expected := map[string]bool{}
-	for _, class := range listClasses(t, executions[0]) {
+	for _, class := range listClasses(t, executions[0], schedule.NewSearch(0)) {
 		maps.Copy(expected, listDeclaredOutcomes(t, class.Trace, class.Edges))
 	}
 	for _, recorded := range executions {

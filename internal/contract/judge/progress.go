@@ -139,7 +139,9 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	p.Limits = listDistinct(append(p.Limits, outcome.Limits...))
 	p.LacksGraph, p.Work = p.LacksGraph || outcome.LacksGraph, p.Work+outcome.EvaluationWork
 	p.Summary.Merge(report.Summary{ContractSummary: outcome.ContractSummary})
-	p.RefutationCount += outcome.RefutationCount
+	if p.RefutationCount += outcome.RefutationCount; p.RefutationCount > 0 || p.LacksGraph {
+		p.Search.RequireOneJournal()
+	}
 	return true
 }
 

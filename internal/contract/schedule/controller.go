@@ -18,7 +18,8 @@ type Controller struct {
 	ranks     []rankState
 	stepCount int
 	loops     map[uint64]Loop
-	// isMergeable and isRelaxed are those of the Result.
+	// filters, isMergeable and isRelaxed are those of the Result.
+	filters     []string
 	isMergeable map[uint64]bool
 	isRelaxed   bool
 	// history identifies the class of the ended phases, and signature the order of their effects.
@@ -30,7 +31,7 @@ type Controller struct {
 	isBlockOpen, mustSwitch bool
 	// interruptedRanks is the stack of the ranks to continue with once a woken rank waits again.
 	interruptedRanks []int
-	// hasPolled says which ranks have begun a loop that is no Repetition.
+	// hasPolled says which ranks have waited in this phase.
 	hasPolled []bool
 	// isRedundant is whether the execution has ended early, and is no class. With isAborted its races are void too.
 	isRedundant, isAborted bool
@@ -165,6 +166,7 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		if firstRank = last.Rank; c.mustSwitch || isPreempted {
 			firstRank++
 		}
+		c.hasPolled[last.Rank] = c.hasPolled[last.Rank] || c.ranks[last.Rank].wait != nil
 		// A woken rank that runs at once can find its next wait idle, which saves the reversal of that race.
 		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
 		case c.task.IsBounded:
@@ -172,6 +174,8 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank+1)
 		case wokenRank != none:
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank)
+		case c.isAwaited(last.Accesses) && !c.hasPolled[last.Rank]:
+			firstRank = last.Rank + 1
 		case count > 0 && (c.mustSwitch || !isReady[last.Rank]):
 			firstRank, c.interruptedRanks = c.interruptedRanks[count-1], c.interruptedRanks[:count-1]
 		}
@@ -192,7 +196,7 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 // SelectRank has refused waits forever.
 func (c *Controller) IsRedundant() bool { return c.isRedundant }
 
-// closeBlock wakes the ranks that depend on the last block. It returns the first whose wait has ended, or none.
+// closeBlock wakes the ranks that depend on the last block. It returns the first of them, or none.
 func (c *Controller) closeBlock() (wokenRank int) {
 	if !c.isBlockOpen {
 		return none
@@ -202,7 +206,7 @@ func (c *Controller) closeBlock() (wokenRank int) {
 	for rank := len(c.ranks) - 1; rank >= 0; rank-- {
 		state := &c.ranks[rank]
 		if state.sleeping != nil && hasConflict(accesses, c.renumberIncrements(state.sleeping.Accesses)) {
-			state.sleeping = nil
+			state.sleeping, wokenRank = nil, rank
 		}
 		if state.wait != nil && hasConflict(accesses, state.wait.accesses) {
 			state.wait, wokenRank = nil, rank
@@ -309,5 +313,8 @@ func (c *Controller) ReviseLastAccesses(revise func(*Step)) {
 	}
 }
 
-// IsExact reports whether the steps must not read counters.
-func (c *Controller) IsExact() bool { return c.task.IsExact }
+// GetTask returns the argument of NewController.
+func (c *Controller) GetTask() Task { return c.task }
+
+// RequestFilter adds filter to Result.Filters.
+func (c *Controller) RequestFilter(filter string) { c.filters = append(c.filters, filter) }

@@ -1,10 +1,14 @@
 package schedule
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A counter is a location that only has the modes Increment and Read. The increment number n of a phase, from 0, has
 // the range from n to n+1. A read from n on says that its rank gets one result after any n or fewer increments. It
-// races with the further ones, but does not happen before them: any other increment could take their position.
+// races with the further ones, but does not happen before them: any other increment could take their position. A read
+// from 0 to n says that its result needs n increments.
 
 // CountIncrements returns the number of increments of a counter in the current phase.
 func (c *Controller) CountIncrements(location uint64) int64 { return c.counters[location] }
@@ -29,7 +33,7 @@ func (p *phase) renumberIncrements(accesses []Access) []Access {
 		for index := 0; isIncrement(increment) && index < len(accesses); index++ {
 			switch added, count := accesses[index], increment.End-increment.Start; {
 			case added == increment:
-				added.Start, added.End = 0, p.counters[added.Location]+count
+				added.End = p.counters[added.Location] + count
 				renumbered = append(renumbered, added)
 			case added.Location == increment.Location:
 				added.Start -= count
@@ -40,10 +44,31 @@ func (p *phase) renumberIncrements(accesses []Access) []Access {
 	return renumbered
 }
 
+// raiseThresholds makes each element of reads that tolerates increments also tolerate those in omitted.
+func raiseThresholds(reads, omitted []Access) {
+	for _, increment := range omitted {
+		for index := 0; isIncrement(increment) && index < len(reads); index++ {
+			if read := &reads[index]; read.Location == increment.Location && read.Mode == Read && read.End == math.MaxInt64 {
+				read.Start += increment.End - increment.Start
+			}
+		}
+	}
+}
+
 // hasCounterRead reports whether a step of the class reads a counter that p increments.
 func (p *phase) hasCounterRead() bool {
 	isCounterRead := func(access Access) bool { return access.Mode == Read && p.counters[access.Location] > 0 }
 	return slices.ContainsFunc(p.steps, func(step transition) bool {
 		return !step.isErased && slices.ContainsFunc(step.Accesses, isCounterRead)
+	})
+}
+
+// isAwaited reports whether accesses increment a counter that a waiting rank has read.
+func (c *Controller) isAwaited(accesses []Access) bool {
+	return slices.ContainsFunc(accesses, func(increment Access) bool {
+		isRead := func(read Access) bool { return read.Location == increment.Location }
+		return isIncrement(increment) && slices.ContainsFunc(c.ranks, func(state rankState) bool {
+			return state.wait != nil && slices.ContainsFunc(state.wait.accesses, isRead)
+		})
 	})
 }

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"maps"
 	"math"
 	"slices"
 )
@@ -61,7 +60,7 @@ func (o order) shareEffect(indexes []int) {
 	first := &o[indexes[0]]
 	for _, index := range indexes[1:] {
 		if step := &o[index]; step.Effect == (Hash{}) && first.Effect != (Hash{}) {
-			step.Effect, step.ChangedObjects, step.hasCopiedEffect = first.Effect, first.ChangedObjects, true
+			step.Step, step.hasCopiedEffect = first.Step, true
 		}
 	}
 }
@@ -83,19 +82,4 @@ func (o order) observesOrder(index int, access Access, copies *copySet) bool {
 		}
 	}
 	return max(earlierCount, laterCount) < len(copies.indexes) && (access.IsChange() || earlierCount == 0)
-}
-
-// mergeKeys reports whether result changes the keys that s merges. Only the first execution of a search adds any,
-// because a later restart would discard much work.
-func (s *Search) mergeKeys(result Result) (isChanged bool) {
-	isFirst := len(result.Task.Branches) == 0 && !result.Task.IsBounded
-	for key, isMergeable := range result.IsMergeable {
-		if isMerged, isKnown := s.IsMerged[key]; isMerged && !isMergeable || !isKnown && isFirst && !s.IsExact {
-			if !isChanged {
-				s.IsMerged = maps.Collect(maps.All(s.IsMerged)) // Tasks share the old map.
-			}
-			s.IsMerged[key], isChanged = isMergeable, true
-		}
-	}
-	return isChanged
 }

@@ -41,7 +41,6 @@ func (c *Controller) BeginLoop(rank int, id uint64, kind LoopKind) *LoopRun {
 	if kind == FailingPoll && c.task.Loops[id].ProgressCount == math.MaxInt {
 		kind = Poll
 	}
-	c.hasPolled[rank] = c.hasPolled[rank] || kind != Repetition
 	return &LoopRun{kind: kind, controller: c, id: id, rank: rank, firstStep: c.ranks[rank].countSteps()}
 }
 

@@ -171,13 +171,15 @@ func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 	return ranks, isExact
 }
 
-// listWakers returns the transitions that conflict with accesses, and that follow earlier without happening after it:
-// the first of each rank but that of later.
-func (o order) listWakers(earlier, later int, accesses []Access) (indexes []int) {
+// listWakers returns the transitions after start that conflict with accesses, if neither earlier runs nor what happens
+// after it: the first of each rank but that of later.
+func (o order) listWakers(earlier, start, later int, accesses []Access) (indexes []int) {
 	isSeen := make([]bool, len(o[later].clock))
-	isSeen[o[later].rank] = true
-	for index := earlier + 1; index < len(o); index++ {
-		if !isSeen[o[index].rank] && !o.happensBefore(earlier, index) && hasConflict(o[index].Accesses, accesses) {
+	isSeen[o[later].rank], accesses = true, slices.Clone(accesses)
+	for index := earlier; index < len(o); index++ {
+		if o.happensBefore(earlier, index) {
+			raiseThresholds(accesses, o[index].Accesses)
+		} else if index > start && !isSeen[o[index].rank] && hasConflict(o[index].Accesses, accesses) {
 			isSeen[o[index].rank], indexes = !o[index].isErased, append(indexes, index)
 		}
 	}

@@ -141,7 +141,10 @@ func (m *machine) runStep(p program, rank int) (step Step, hasFailed bool) {
 		if margin := current.value - *value; margin >= 0 {
 			access = Access{Location: counterLocation, Start: int64(m.incrementCount + margin), End: math.MaxInt64}
 			hasFailed = current.operation == awaitCount
-		} else if current.operation == skipIfReached {
+			break
+		}
+		access = Access{Location: counterLocation, End: int64(m.incrementCount + current.value + 1 - *value)}
+		if current.operation == skipIfReached {
 			state.skipInstruction(p[rank])
 		}
 	case writeValue:

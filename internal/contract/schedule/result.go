@@ -27,7 +27,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 		return result, nil
 	}
 	c.endPhase(false)
-	result.IsMergeable, result.IsRelaxed = c.isMergeable, c.isRelaxed
+	result.IsMergeable, result.Filters, result.IsRelaxed = c.isMergeable, c.filters, c.isRelaxed
 	for _, ended := range c.phases {
 		if result.Phases = append(result.Phases, ended.result); ended.exploredNode != (Hash{}) {
 			block := ended.nodes[ended.exploredDepth].Block
@@ -55,12 +55,12 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	if c.task.IsBounded {
 		c.result.Candidates = c.listCandidates(len(c.phases) - 1)
 	}
-	effects := newEffectOrder(c.steps)
-	c.signature = effects.hashEffects(c.signature, func(int) bool { return true })
+	effects := newEffectOrder(c.steps, func(index int) Hash { return c.steps[index].Effect })
+	c.signature = effects.hashEffects(c.signature)
 	c.orderedSteps = effects.appendSteps(c.orderedSteps)
 	if hasBarrier {
 		c.history = order(c.steps).hashClass(c.result.Key, len(c.ranks))
-		c.shared.addPhase(effects)
+		c.shared.addPhase(c.steps, c.task.HasOneJournal)
 	}
 }
 
@@ -112,7 +112,7 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 		for _, earlier := range transitions[later].races {
 			depth := transitions[earlier].node
 			start := &p.nodes[depth]
-			for _, initials := range start.listAlternatives(transitions, earlier, later) {
+			for _, initials := range p.listAlternatives(transitions, earlier, later) {
 				reversals = append(reversals, Reversal{
 					Depth: depth, Executed: Block{Rank: start.Rank, Accesses: compactAccesses(start.Accesses)},
 					Initials: initials, IsUnfair: start.options[transitions[later].rank].hasYielded,
@@ -123,12 +123,21 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 	return reversals
 }
 
-// listAlternatives returns sets of ranks. One of each must run at n to reverse a race.
-func (n *node) listAlternatives(transitions order, earlier, later int) (sets [][]int) {
-	racing := n.options[transitions[later].rank]
+// listAlternatives returns sets of ranks. One of each must run at the node of earlier to reverse a race.
+func (p *phase) listAlternatives(transitions order, earlier, later int) (sets [][]int) {
+	n, rank := &p.nodes[transitions[earlier].node], transitions[later].rank
+	racing, waitStart := n.options[rank], earlier
+	// The reversal repeats each idle iteration that does not happen after earlier, so its rank needs another waker.
+	for index := later - 1; index > waitStart; index-- {
+		if idle := &transitions[index]; idle.rank == rank && idle.isErased && !transitions.happensBefore(earlier, index) {
+			if next := idle.node + 1; next < len(p.nodes) && p.nodes[next].options[rank].wait != nil {
+				racing.wait, waitStart = p.nodes[next].options[rank].wait, index
+			}
+		}
+	}
 	var wakers []int
 	if racing.wait != nil {
-		wakers = transitions.listWakers(earlier, later, racing.wait.accesses)
+		wakers = transitions.listWakers(earlier, waitStart, later, racing.wait.accesses)
 	}
 	if racing.wait == nil || len(wakers) > 0 && wakers[0] < later {
 		sets = n.selectInitials(transitions, earlier, later)
@@ -136,7 +145,8 @@ func (n *node) listAlternatives(transitions order, earlier, later int) (sets [][
 	// A footprint depends on what its block reads. At n, the rank of later can therefore conflict with transitions that
 	// later commutes with. No execution shows those races while that rank is asleep or waiting.
 	if racing.sleeping != nil {
-		wakers = append(wakers, transitions.listWakers(earlier, later, racing.sleeping.Accesses)...)
+		accesses := p.renumberIncrements(racing.sleeping.Accesses)
+		wakers = append(wakers, transitions.listWakers(earlier, earlier, later, accesses)...)
 	}
 	for _, waker := range wakers {
 		sets = append(sets, n.selectInitials(transitions, earlier, waker)...)

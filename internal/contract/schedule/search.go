@@ -24,10 +24,7 @@ type Search struct {
 	PointSets, Classes map[Hash]bool
 	Loops              map[uint64]Loop
 	Generation         int
-	// IsMerged has the idempotence keys whose steps are merged, and with false those that once were.
-	IsMerged map[uint64]bool
-	// IsExact means that no further class is relaxed.
-	IsExact bool
+	Reductions
 	// Lead is negative while it is the turn of the unbounded search.
 	Lead int
 	// IsDeepening is whether the bounded search has begun.
@@ -76,6 +73,14 @@ func (s *Search) RequireExactClasses() {
 		s.IsExact, s.IsMerged = true, nil
 		s.resetFrontier()
 	}
+}
+
+// RequireOneJournal is called once a verdict depends on the order of changes in different Step.Journals.
+func (s *Search) RequireOneJournal() {
+	if !s.HasOneJournal && len(s.Nodes) > 0 {
+		s.resetFrontier()
+	}
+	s.HasOneJournal = true
 }
 
 func (s *Search) resetFrontier() {
@@ -132,7 +137,7 @@ func (s *Search) TakeTasks() (tasks []Task) {
 	loops := maps.Clone(s.Loops)
 	for index := range tasks {
 		tasks[index].Loops, tasks[index].Generation = loops, s.Generation
-		tasks[index].IsMerged, tasks[index].IsExact = s.IsMerged, s.IsExact
+		tasks[index].Reductions = s.Reductions
 	}
 	return tasks
 }
@@ -174,7 +179,7 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	if result.Task.Sample != nil || result.Task.Generation != s.Generation {
 		return isNew
 	}
-	if hasNewKeys := s.mergeKeys(result); s.mergeLoops(result) || hasNewKeys {
+	if isReduced := s.updateReductions(result); s.mergeLoops(result) || isReduced {
 		s.resetFrontier()
 		return isNew
 	}
@@ -205,6 +210,25 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		}
 	}
 	return isNew
+}
+
+// updateReductions reports whether result changes s.Reductions. Only the first execution of a search adds any, because
+// a later restart would discard much work.
+func (s *Search) updateReductions(result Result) bool {
+	hasRace := func(phase PhaseResult) bool { return len(phase.Reversals) > 0 }
+	mayAdd := len(result.Task.Branches) == 0 && !result.Task.IsBounded && slices.ContainsFunc(result.Phases, hasRace)
+	changes := maps.Clone(result.IsMergeable)
+	maps.DeleteFunc(changes, func(key uint64, isMergeable bool) bool {
+		_, isKnown := s.IsMerged[key]
+		return isMergeable && (isKnown || !mayAdd || s.IsExact)
+	})
+	if len(changes) == 0 && (!mayAdd || len(result.Filters) == 0) {
+		return false
+	}
+	s.IsMerged = maps.Collect(maps.All(s.IsMerged)) // Tasks share the old map.
+	maps.Copy(s.IsMerged, changes)
+	s.Filters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Filters, result.Filters))))
+	return true
 }
 
 // mergeLoops reports whether result contradicts what a task has assumed of a loop.

@@ -27,16 +27,18 @@ func (o order) hashClass(start Hash, rankCount int) Hash {
 // effectOrder is the order of the steps of one phase, restricted to the effects.
 type effectOrder struct {
 	steps order
+	// getEffect replaces Step.Effect.
+	getEffect func(index int) Hash
 	// predecessors has OrderedStep.EffectPredecessors for each step.
 	predecessors [][]int
 	// lastEffects has, for each step, the last effect of its rank up to and including it, or none.
 	lastEffects []int
 }
 
-func newEffectOrder(steps order) *effectOrder {
-	e := &effectOrder{steps: steps, predecessors: make([][]int, len(steps)), lastEffects: make([]int, len(steps))}
-	for index, step := range steps {
-		if e.lastEffects[index] = e.getPreviousEffect(index); !step.isErased && step.Effect != (Hash{}) {
+func newEffectOrder(steps order, getEffect func(index int) Hash) *effectOrder {
+	e := &effectOrder{steps, getEffect, make([][]int, len(steps)), make([]int, len(steps))}
+	for index := range steps {
+		if e.lastEffects[index] = e.getPreviousEffect(index); !steps[index].isErased && getEffect(index) != (Hash{}) {
 			e.predecessors[index], e.lastEffects[index] = e.listPredecessors(index, e.lastEffects[index]), index
 		}
 	}
@@ -71,12 +73,12 @@ func (e *effectOrder) listPredecessors(index, previousEffect int) (predecessors 
 	return predecessors
 }
 
-// hashEffects extends previous by an upward-closed set of effects. It names each by its direct predecessors, whichever
-// ranks have made them, and numbers equal names, so equal results imply isomorphic orders.
-func (e *effectOrder) hashEffects(previous Hash, isIncluded func(index int) bool) Hash {
+// hashEffects extends previous by the effects. It names each by its direct predecessors, whichever ranks have made
+// them, and numbers equal names, so equal results imply isomorphic orders.
+func (e *effectOrder) hashEffects(previous Hash) Hash {
 	names, counts, all := make([]Hash, len(e.steps)), map[Hash]int{}, []Hash{}
-	for index, step := range e.steps {
-		if e.lastEffects[index] != index || !isIncluded(index) {
+	for index := range e.steps {
+		if e.lastEffects[index] != index {
 			continue
 		}
 		var predecessors []Hash
@@ -89,7 +91,7 @@ func (e *effectOrder) hashEffects(previous Hash, isIncluded func(index int) bool
 		if own != none {
 			predecessors = append(predecessors, names[own])
 		}
-		name := hashSet(step.Effect, slices.DeleteFunc(predecessors, func(other Hash) bool { return other == Hash{} }))
+		name := hashSet(e.getEffect(index), slices.DeleteFunc(predecessors, func(other Hash) bool { return other == Hash{} }))
 		counts[name]++
 		names[index] = HashBytes(appendIntegers(name[:], counts[name]))
 		all = append(all, names[index])

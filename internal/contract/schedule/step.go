@@ -35,6 +35,9 @@ type Step struct {
 	// The effect is durable once each of ChangedObjects has been the SyncedObject of a later step. No object is 0.
 	ChangedObjects []uint64
 	SyncedObject   uint64
+	// Journals is parallel to ChangedObjects. A crash in a later phase exposes the order of two changes only if they have
+	// a journal in common. 0 stands for all journals.
+	Journals []uint64
 	// IdempotenceKey, unless 0, is equal for steps of which any one leaves the same shared and local states as all.
 	IdempotenceKey uint64
 }

@@ -24,11 +24,21 @@ type Task struct {
 	Sample *Sample `cbor:",omitempty"`
 	// Loops is what earlier executions have shown, by the caller's ID of each loop.
 	Loops map[uint64]Loop `cbor:",omitempty"`
-	// IsMerged and IsExact are those of the Search.
-	IsMerged map[uint64]bool `cbor:",omitempty"`
-	IsExact  bool            `cbor:",omitempty"`
+	Reductions
 	// Generation counts the restarts of the search.
 	Generation int `cbor:",omitempty"`
+}
+
+// Reductions is constant between two restarts of a search.
+type Reductions struct {
+	// IsMerged has the idempotence keys whose steps are merged, and with false those that once were.
+	IsMerged map[uint64]bool `cbor:",omitempty"`
+	// Filters let the caller give a read a smaller footprint, if it also applies them to all changes.
+	Filters []string `cbor:",omitempty"`
+	// IsExact means that no step is merged or reads a counter.
+	IsExact bool `cbor:",omitempty"`
+	// HasOneJournal makes the search ignore Step.Journals.
+	HasOneJournal bool `cbor:",omitempty"`
 }
 
 // Point preempts Rank once it has made StepCount steps in Phase, or with IsTimeout lets its loop time out there.
@@ -81,6 +91,8 @@ type Result struct {
 	Loops     map[uint64]Loop
 	// IsMergeable has the idempotence keys of racing steps, and with false the merged ones whose order has mattered.
 	IsMergeable map[uint64]bool
+	// Filters are those that the execution could have used beyond the ones of its task.
+	Filters []string
 	// IsRelaxed means that the order of the class omits conflicts, so it can permit a crash that no schedule has.
 	IsRelaxed bool
 }

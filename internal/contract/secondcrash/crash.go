@@ -96,7 +96,9 @@ func (c *crash) IsVoid() bool { return c.isExhausted() || c.cases != nil || c.ne
 
 func (c *crash) AcceptsCases() bool { return !c.isCase }
 
-func (c *crash) ProposeCases(cases []task.Condition) { c.cases, c.needsSingleRanks = cases, len(c.ranks) > 1 }
+func (c *crash) ProposeCases(cases []task.Condition) {
+	c.cases, c.needsSingleRanks = cases, len(c.ranks) > 1
+}
 
 // getID returns the trace.Call.FileID of node, or 0 if restart has created it.
 func (c *crash) getID(node fsview.Node) uint64 {

@@ -1,0 +1,142 @@
+package workload
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/sdk/record"
+)
+
+// A name filter is a pure condition by which a loop or a comprehension skips names of a listing. Its source, with the
+// values of its other variables, is an expression that any execution can evaluate on the names that ranks change.
+
+// sourceText holds the lines of a file.
+type sourceText []string
+
+var lineEndPattern = regexp.MustCompile(`\r\n?|\n`)
+
+func splitSource(content []byte) sourceText {
+	return lineEndPattern.Split(strings.TrimPrefix(string(content), "\uFEFF"), -1)
+}
+
+func (s sourceText) getText(node syntax.Node) string {
+	start, end := node.Span()
+	if containsNode(node, func(inner syntax.Node) bool { return endsAtBracket(inner, end) }) {
+		end.Col++
+	}
+	lines := slices.Clone(s[start.Line-1 : end.Line])
+	last := []rune(lines[len(lines)-1])
+	lines[len(lines)-1] = string(last[:min(int(end.Col-1), len(last))])
+	return string([]rune(strings.Join(lines, "\n"))[start.Col-1:])
+}
+
+// endsAtBracket reports whether node has its closing bracket at end. The span of such a node excludes that bracket.
+func endsAtBracket(node syntax.Node, end syntax.Position) bool {
+	index, isIndex := node.(*syntax.IndexExpr)
+	slice, isSlice := node.(*syntax.SliceExpr)
+	return isIndex && index.Rbrack == end || isSlice && slice.Rbrack == end
+}
+
+// getFilteredListing returns CALL if expression is `[NAME for NAME in <filter>(CALL, …) if CONDITION]`, or nil.
+func getFilteredListing(expression syntax.Expr) syntax.Expr {
+	if list, isList := expression.(*syntax.Comprehension); isList && len(list.Clauses) == 2 {
+		operand := list.Clauses[0].(*syntax.ForClause).X
+		switch list.Body.(type) {
+		case *syntax.Ident, *syntax.Literal:
+			if getCalleeName(operand) == filterHook.Name() {
+				return operand.(*syntax.CallExpr).Args[0]
+			}
+		}
+	}
+	return nil
+}
+
+// wrapFilters passes each listing that has a name filter through filterHook.
+func (s sourceText) wrapFilters(file *syntax.File) {
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if list, isList := node.(*syntax.Comprehension); isList && len(list.Clauses) > 1 {
+			if filter, isFilter := list.Clauses[1].(*syntax.IfClause); isFilter {
+				loop := list.Clauses[0].(*syntax.ForClause)
+				s.wrapFilter(&loop.X, loop.Vars, "(%s)", filter.Cond, nil)
+			}
+		} else if loop, isLoop := node.(*syntax.ForStmt); isLoop {
+			branch, isBranch := loop.Body[0].(*syntax.IfStmt)
+			if !isBranch || branch.False != nil {
+				return true
+			}
+			if jump, isJump := branch.True[0].(*syntax.BranchStmt); isJump && jump.Token == syntax.CONTINUE {
+				s.wrapFilter(&loop.X, loop.Vars, "not (%s)", branch.Cond, loop.Body)
+			} else if len(loop.Body) == 1 {
+				s.wrapFilter(&loop.X, loop.Vars, "(%s)", branch.Cond, loop.Body)
+			}
+		}
+		return true
+	})
+}
+
+// wrapFilter rewrites operand if it is a listing, and format and condition make a filter of target that body keeps.
+func (s sourceText) wrapFilter(operand *syntax.Expr, target syntax.Expr, format string, condition syntax.Expr, body []syntax.Stmt) {
+	if call, _ := (*operand).(*syntax.CallExpr); getCalleeName(*operand) == "sorted" && len(call.Args) == 1 {
+		operand = &call.Args[0]
+	}
+	variable, isName := target.(*syntax.Ident)
+	if !isName || getCalleeName(*operand) != ".list_dir" || !isPure(condition) {
+		return
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(findUses(condition))), func(name string) bool {
+		return name == variable.Name || slices.Contains(pureCallees, name)
+	})
+	position := (*operand).(*syntax.CallExpr).Lparen
+	source := fmt.Sprintf("(lambda %s: lambda %s: "+format+")", strings.Join(names, ", "), variable.Name, s.getText(condition))
+	arguments := []syntax.Expr{*operand, &syntax.Literal{Token: syntax.STRING, TokenPos: position, Value: source}}
+	for _, name := range names {
+		if slices.ContainsFunc(body, func(statement syntax.Stmt) bool { return mayAssign(statement, name) }) {
+			return
+		}
+		arguments = append(arguments, &syntax.Ident{NamePos: position, Name: name})
+	}
+	*operand = newCall(position, &syntax.Ident{NamePos: position, Name: filterHook.Name()}, arguments...)
+}
+
+func mayAssign(root syntax.Node, name string) bool {
+	return containsNode(root, func(node syntax.Node) bool {
+		assignment, isAssignment := node.(*syntax.AssignStmt)
+		loop, isLoop := node.(*syntax.ForStmt)
+		return isAssignment && countMentions(assignment.LHS, name) > 0 || isLoop && countMentions(loop.Vars, name) > 0
+	})
+}
+
+// filterHook takes a listing, which it returns, the source of a function that returns a filter, and its arguments.
+var filterHook = starlark.NewBuiltin("<filter>", func(
+	thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple,
+) (starlark.Value, error) {
+	isMutable := func(value starlark.Value) bool {
+		return !slices.Contains([]string{"string", "int", "bool"}, value.Type())
+	}
+	if tracker := findCallTracker(thread); tracker != nil && !slices.ContainsFunc(arguments[2:], isMutable) {
+		tracker.lastCall.filter = string(arguments[1].(starlark.String)) + arguments[2:].String()
+		record.FilterListing(tracker.rank, tracker.lastCall.filter)
+	} else if tracker != nil {
+		tracker.lastCall = ioCall{}
+	}
+	return arguments[0], nil
+})
+
+// compileFilter implements record.FilterCompiler.
+func compileFilter(source string) func(name string) (bool, error) {
+	thread := &starlark.Thread{}
+	filter, compileErr := starlark.EvalOptions(&syntax.FileOptions{}, thread, "filter", source, nil)
+	return func(name string) (bool, error) {
+		if compileErr != nil {
+			return false, compileErr
+		}
+		result, err := starlark.Call(thread, filter, starlark.Tuple{starlark.String(name)}, nil)
+		return err == nil && result.Truth() == starlark.True, err
+	}
+}
