@@ -180,8 +180,9 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 			firstRank, c.interruptedRanks = c.interruptedRanks[count-1], c.interruptedRanks[:count-1]
 		}
 	}
+	rank = c.followBranch(isReady)
 	options := c.listOptions()
-	if rank = c.followBranch(isReady); rank == none {
+	if rank == none {
 		rank = c.selectDefault(isReady, options, firstRank)
 	}
 	if rank == none {
