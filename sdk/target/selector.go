@@ -49,7 +49,7 @@ func (d Definition) getOracle() judge.Oracle {
 			return d.BuildProgram(t, contract)
 		},
 		BuildClientPhases: d.BuildClientPhases,
-		VerifyGuarantees:  d.VerifyGuarantees,
+		VerifyGuarantees:  d.selectKeptGuarantees,
 		SearchScenarios: func(g *persistence.Graph, program task.Program) ([]report.Finding, []task.LimitError, error) {
 			d.declareSystem(g.Trace)
 			request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}
@@ -57,7 +57,7 @@ func (d Definition) getOracle() judge.Oracle {
 			return searched.Findings, searched.Limits, err
 		},
 		SearchSecondCrashes: func(g *persistence.Graph, program task.Program) ([]report.Finding, error) {
-			return lifecycle.NewRunner(g, program).SearchSecondCrashes(max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))
+			return d.newRunner(g, program).SearchSecondCrashes(max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))
 		},
 	}
 }
@@ -138,6 +138,7 @@ func (s *service) continueSelection(
 	var decodingErr error
 	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
 		selector = s.definition.newSelector(first, unitWork)
+		selector.IsDeferred = true
 		if decodingErr = resumeSelection(selector, request); decodingErr != nil {
 			return nil
 		}

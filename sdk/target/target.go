@@ -170,7 +170,7 @@ func (s *service) GetCoverage() []task.Coverage {
 
 func (s *service) getRunner() *lifecycle.Runner {
 	if s.runner == nil {
-		s.runner = lifecycle.NewRunner(s.graph, s.program)
+		s.runner = s.definition.newRunner(s.graph, s.program)
 	}
 	return s.runner
 }

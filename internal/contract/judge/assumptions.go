@@ -78,7 +78,7 @@ func (p *Progress) encodeSummary() []trace.ScheduleCoverage {
 	for _, found := range p.Knowledge.Findings {
 		recorded.Contributions = append(recorded.Contributions, report.Contribution{FindingID: found.ID, Assumptions: found.Assumptions})
 	}
-	if summary.Merge(recorded); len(summary.Contributions) == 0 {
+	if summary.Merge(recorded); len(summary.Contributions)+len(summary.LatentFindings) == 0 {
 		return nil
 	}
 	encoded, _ := json.Marshal(summary.ContractSummary) // It holds only strings.

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -77,15 +78,20 @@ func (e *evaluation) evaluateClass() error {
 		RunBudget: e.selector.getRunBudget(), Part: e.item.Part, Ranks: e.item.Ranks,
 		WorkBudget: explore.DefaultWorkBudget + partFactor*e.RecordingWork,
 	}
+	if e.item.UsesGuarantees && !e.item.IsSecondCrash && e.item.Part == nil {
+		e.verifyGuarantees()
+	}
+	e.class.Trace.System.Guarantees = e.item.getGraphGuarantees()
 	if e.item.IsSecondCrash {
 		return e.evaluateSecondCrashes(options)
 	}
-	if e.item.Part == nil {
-		e.retainNewBehavior()
+	if !e.item.UsesGuarantees {
+		options.RunBudget /= bareBudgetDivisor
 	}
 	g, err := e.buildGraph()
 	if errors.Is(err, graph.ErrUnsupported) {
 		e.LacksGraph = true
+		e.retainNewBehavior()
 		return e.evaluateRecording()
 	} else if err != nil {
 		return err
@@ -96,8 +102,16 @@ func (e *evaluation) evaluateClass() error {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
 		return nil
 	}
+	if e.item.Latent != nil {
+		e.explainLatentFailure(g.Table, result.Leaves)
+		return nil
+	} else if e.needsGuarantees(g.Table, result.Leaves) {
+		return e.evaluateWithGuarantees()
+	} else if e.item.Part == nil {
+		e.retainNewBehavior()
+	}
 	suspects := e.addResult(g, result)
-	if !e.item.IsKnownClass && slices.ContainsFunc(phases, isRestart) {
+	if !e.item.HasPairItems && e.item.Part == nil && slices.ContainsFunc(phases, isRestart) {
 		e.addSecondCrashItems(g.Table, suspects)
 	}
 	e.LacksGraph = e.LacksGraph || !isComplete
@@ -153,6 +167,10 @@ func (e *evaluation) evaluateRecording() error {
 		return err
 	}
 	_, err := e.ReproduceFailure(confirm.Plan{})
+	hasRestart, _ := script.DescribeRestart(e.class.Trace.Workload)
+	if hasRestart && e.LacksGraph && e.selector.IsDeferred && len(e.getKnowledge().Executions) == 0 {
+		e.retainExecution(confirm.Plan{}) // Otherwise nothing would evaluate its pairs of crashes.
+	}
 	return err
 }
 

@@ -36,6 +36,13 @@ type Item struct {
 	PassingCrashes guard.Exported
 	// Part is that of explore.Options.
 	Part *explore.Part
+	// UsesGuarantees is false on the bare contract. Guarantees are those that the execution of the class keeps.
+	UsesGuarantees bool
+	Guarantees     trace.Guarantees
+	// HasPairItems means that other items of the class already have its pairs of crashes.
+	HasPairItems bool
+	// Latent, unless nil, makes the item only explain the failures of that assertion.
+	Latent *confirm.Assertion
 }
 
 // Execution identifies an execution that the job retains.
@@ -73,6 +80,9 @@ type Outcome struct {
 	report.ContractSummary
 	// Items are the rest of the evaluation.
 	Items []Item
+	// LatentItems explain the failures on the bare contract. HasLatentLimit means that it was not fully evaluated.
+	LatentItems    []Item
+	HasLatentLimit bool
 	// Limits describe what was not evaluated, and OpenFailures what was neither confirmed nor refuted.
 	Limits, OpenFailures []string
 	// LacksGraph means that some of the oracle has run only on the recorded execution of the class.
@@ -97,6 +107,9 @@ type Progress struct {
 	Knowledge  Knowledge
 	OpenItems  []OpenItem
 	Limits     []string
+	// LatentItems and HasLatentLimit are those of the outcomes.
+	LatentItems    []Item
+	HasLatentLimit bool
 	// Summary has the results for the report, apart from Knowledge.Findings.
 	Summary report.Summary
 
@@ -124,14 +137,15 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	if outcome.Knowledge != nil {
 		p.Knowledge = *outcome.Knowledge
 	}
-	if item.IsKnownClass = true; len(outcome.OpenFailures) > 0 && outcome.Class.IsRelaxed {
+	if item.IsKnownClass, item.HasPairItems = true, true; len(outcome.OpenFailures) > 0 && outcome.Class.IsRelaxed {
 		p.Search.RequireExactClasses()
+		outcome.LatentItems = nil // No schedule may have their failures.
 	} else if len(outcome.OpenFailures) > 0 {
 		p.OpenItems = append(p.OpenItems, OpenItem{item, outcome.OpenFailures, p.Knowledge.getVersion()})
 	}
 	for _, added := range outcome.Items {
-		// Each group of ranks that turns out to depend on another asks for the evaluation of all ranks.
-		if item.Ranks == nil ||
+		// Several parts or groups of ranks can ask for one evaluation that replaces them all.
+		if item.Ranks == nil && item.Part == nil || added.Part != nil ||
 			!slices.ContainsFunc(p.Queue, func(queued Item) bool { return reflect.DeepEqual(queued, added) }) {
 			p.Queue = append(p.Queue, added)
 		}
@@ -142,6 +156,8 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	if p.RefutationCount += outcome.RefutationCount; p.RefutationCount > 0 || p.LacksGraph {
 		p.Search.RequireOneJournal()
 	}
+	p.addLatentItems(outcome.LatentItems)
+	p.HasLatentLimit = p.HasLatentLimit || outcome.HasLatentLimit
 	return true
 }
 
@@ -166,7 +182,7 @@ func (p *Progress) refillQueue(runBudget int64) {
 	}
 	if !p.IsSearchAborted && (!hasVerdict || p.Work/searchWorkPerRun <= runBudget) {
 		for _, task := range p.Search.TakeTasks() {
-			p.Queue = append(p.Queue, Item{Task: task})
+			p.Queue = append(p.Queue, Item{Task: task, UsesGuarantees: p.HasLatentLimit})
 		}
 	}
 	if len(p.Queue) > 0 {
@@ -199,6 +215,10 @@ func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
 		{Kind: trace.ScheduleClasses, Text: "classes of schedules that were evaluated", Count: p.ClassCount},
 	}
 	entries = append(entries, p.encodeSummary()...)
+	if p.HasLatentLimit && len(p.Limits) == 0 {
+		const text = "the search for latent findings exceeded the run budget"
+		entries = append(entries, trace.ScheduleCoverage{Kind: string(report.LatentLimit), Text: text})
+	}
 	if p.RefutationCount > 0 {
 		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
 		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})

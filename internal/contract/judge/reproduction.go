@@ -40,7 +40,7 @@ func (e *evaluation) ListCauses() []confirm.Cause { return e.getKnowledge().Caus
 
 // ReproduceFailure implements confirm.Servers.
 func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err error) {
-	if t := e.class.Trace; len(t.Processes) == len(t.Servers)+1 && !plan.MovesDirectories && !plan.MovesFiles {
+	if !e.hasSeveralRanks() && e.coversFirstExecution() && !plan.MovesDirectories && !plan.MovesFiles {
 		return false, nil // It is the first execution.
 	}
 	recorded, err := confirm.RecordPlan(e.ctx, e.selector.recorder, e.class, plan)
@@ -63,10 +63,19 @@ func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err 
 	return hasNewCause, err
 }
 
+func (e *evaluation) hasSeveralRanks() bool {
+	return len(e.class.Trace.Processes) > len(e.class.Trace.Servers)+1
+}
+
+// coversFirstExecution reports whether the job evaluates the crashes of the item on its first execution.
+func (e *evaluation) coversFirstExecution() bool {
+	return !e.item.IsSecondCrash || !e.selector.IsDeferred
+}
+
 // exploreFirstExecution adds the causes of the execution that every job retains, unless they are known.
 func (e *evaluation) exploreFirstExecution() error {
 	known := e.getKnowledge()
-	if slices.Contains(known.ExploredFirst, e.item.IsSecondCrash) {
+	if !e.coversFirstExecution() || slices.Contains(known.ExploredFirst, e.item.IsSecondCrash) {
 		return nil
 	}
 	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)

@@ -16,7 +16,11 @@ func isRestart(phase task.Phase) bool { return phase.Layer == task.Application &
 
 // addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
 func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.Suspect) {
-	item, failing := Item{Task: e.item.Task, IsKnownClass: true, IsSecondCrash: true}, []guard.Guard(nil)
+	if !e.item.UsesGuarantees {
+		e.verifyGuarantees()
+	}
+	item, failing := e.item, []guard.Guard(nil)
+	item.IsKnownClass, item.IsSecondCrash = true, true
 	for _, suspect := range suspects {
 		failing = append(failing, suspect.Guards...)
 	}
@@ -39,6 +43,11 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		e.Items = []Item{e.item}
 		e.Items[0].Ranks = nil
 		return nil
+	case e.item.Latent != nil:
+		e.explainLatentPairs(pairs)
+		return nil
+	case e.needsGuarantees(pairs.Table, pairs.Leaves):
+		return e.evaluateWithGuarantees()
 	}
 	suspects := e.addResult(pairs.Graph, pairs.Result)
 	for index := range suspects {

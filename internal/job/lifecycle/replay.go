@@ -18,6 +18,9 @@ const secondImageName = "second-crash"
 
 // Runner runs a program on the whole images of one graph. It is not safe for concurrent use.
 type Runner struct {
+	// WithdrawGuarantees precedes each use of the guarantees in the trace, and may remove some.
+	WithdrawGuarantees func()
+
 	graph   *persistence.Graph
 	program task.Program
 	builder *image.Builder
@@ -30,7 +33,7 @@ type Runner struct {
 // NewRunner returns a runner. It takes time linear in the size of graph.
 func NewRunner(graph *persistence.Graph, program task.Program) *Runner {
 	return &Runner{
-		graph: graph, program: program, builder: image.NewBuilder(graph),
+		graph: graph, program: program, builder: image.NewBuilder(graph), WithdrawGuarantees: func() {},
 	}
 }
 

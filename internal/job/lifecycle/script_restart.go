@@ -90,6 +90,10 @@ func (s *search) searchScriptRestart(rejected guard.Exported) {
 	if s.program.SelectRanks != nil && !s.result.Progress.HasDependentRanks {
 		groups = secondcrash.ListRankGroups(s.graph.Trace)
 	}
+	if s.graph.Trace.Execution.IsDeferred() {
+		s.auditRestart(s.selectRanks(scenario, groups[0]))
+		return
+	}
 	for _, ranks := range groups {
 		if s.maySplit && len(groups) > 1 {
 			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: rejected, LayerLimit: s.layerLimit})
@@ -99,6 +103,22 @@ func (s *search) searchScriptRestart(rejected guard.Exported) {
 			return
 		}
 	}
+}
+
+// auditRestart replaces the pairs of a large first execution by the second crashes after two first ones. The job evaluates
+// all pairs on the contract graph, and records a further execution if one fails.
+func (s *search) auditRestart(scenario *scenarioView) {
+	halfway := s.graph.NewSet()
+	for event := range int32(len(s.graph.Trace.Events) / 2) {
+		halfway.Add(s.graph.GetEventNode(event))
+	}
+	s.graph.CloseDownward(halfway)
+	for _, crash := range []persistence.Set{buildFinalCrashes(s.graph)[0], halfway} {
+		if s.table.Evaluate(s.passing, crash) {
+			s.restartAfter(crash, scenario)
+		}
+	}
+	s.addCoverage("second crashes of restart, on the contract graph", 0, "")
 }
 
 func (s *search) searchPart(part *protocol.LifecyclePart) {
@@ -114,6 +134,7 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 
 // searchRankGroup judges the pairs of crashes of ranks, or of all ranks if that is nil.
 func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
+	s.WithdrawGuarantees()
 	var evaluation *secondcrash.Evaluation
 	options, passing := explore.Options{RunBudget: s.runBudget, Ranks: ranks}, s.table.Export([]guard.Guard{s.passing})
 	if s.hasUnexploredCrash {

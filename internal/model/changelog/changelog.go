@@ -24,8 +24,8 @@ type Entry struct {
 	Name            string
 }
 
-// Call describes a call of restart. Path is the destination of a rename. Offset is empty unless a write has a constant one.
-type Call struct{ Name, Path, Offset string }
+// Call describes a call of restart. A rename leads from OldPath to Path. Offset is empty unless a write has a constant one.
+type Call struct{ Name, OldPath, Path, Offset string }
 
 // Change is one effect of a call of restart. In each first crash, the changes whose Selector holds are in program order.
 type Change struct {

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -90,6 +91,14 @@ func formatSyncFix(o ordering) string {
 		fix += " The second call does not wait for the first, so reorder them too."
 	}
 	return fix
+}
+
+// FormatRestartFix is formatSyncFix for two calls of restart that no trace has. oldPath is the source if first is a rename.
+func FormatRestartFix(first, second report.Operation, oldPath string) string {
+	lost := side{Operation: first, event: &trace.Event{NewPath: first.Path}}
+	lost.Path = cmp.Or(oldPath, first.Path)
+	survivor := side{Operation: second, event: &trace.Event{}}
+	return formatSyncFix(ordering{layer: task.Application, first: lost, second: survivor, isSequenced: true})
 }
 
 // formatRecoveryFix returns the fix of a file system operation that a crash can interrupt. Every

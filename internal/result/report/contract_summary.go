@@ -7,6 +7,8 @@ import (
 
 // ContractSummary is the part of a Summary that comes from the contract graphs of a script.
 type ContractSummary struct {
+	// LatentFindings is sorted by title.
+	LatentFindings []LatentFinding `json:"latent_findings,omitempty"`
 	// Contributions is sorted by ID, and has only those whose finding is not in the summary.
 	Contributions []Contribution `json:"further_assumptions,omitempty"`
 }

@@ -17,6 +17,7 @@ func (s *Summary) Merge(other Summary) {
 	s.States = s.States.Add(other.States)
 	s.Statistics = s.Statistics.Add(other.Statistics)
 	s.Findings = mergeLists(s.Findings, other.Findings, compareFindingIDs, cloneFinding, mergeFindings)
+	s.LatentFindings = mergeLatentFindings(s.LatentFindings, other.LatentFindings)
 	s.addContributions(other.Contributions)
 	s.Unexplorable = mergeLists(s.Unexplorable, other.Unexplorable, compareReasons,
 		func(entry Unexplorable) Unexplorable { return entry },

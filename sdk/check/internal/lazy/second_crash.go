@@ -58,15 +58,14 @@ func (e *evaluator) describeCallStack() string {
 
 // logCall describes the call whose changes follow. arguments are its stock ones.
 func (e *evaluator) logCall(name string, arguments []value) {
-	if log := e.restart.log; log != nil && len(arguments) > 0 {
+	if log := e.restart.log; log != nil {
 		log.call = changelog.Call{Name: name}
-		if handle, isHandle := arguments[0].(*fileHandle); isHandle {
-			log.call.Path = handle.path
-		} else if name == "rename" {
-			arguments = arguments[1:]
-		}
-		if path, isPath := arguments[0].(starlark.String); isPath {
-			log.call.Path = string(path)
+		for _, argument := range arguments {
+			if handle, isHandle := argument.(*fileHandle); isHandle {
+				log.call.Path = handle.path
+			} else if path, isPath := argument.(starlark.String); isPath {
+				log.call.OldPath, log.call.Path = log.call.Path, string(path)
+			}
 		}
 	}
 }

@@ -1,0 +1,119 @@
+package judge
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// A class is first evaluated on the bare contract. Only if it does not pass there does it rely on guarantees, which are
+// then tested on its own execution. A failure of the bare contract that real servers lack is a latent finding.
+// See journal/latent-findings.md.
+
+// bareBudgetDivisor reduces the run budget of the first crashes on the bare contract, on which no verdict depends.
+const bareBudgetDivisor = 8
+
+// getGraphGuarantees returns those of the contract graph of i. Without the two that bound the contents of a file, the
+// pairs of crashes take several times as long.
+func (i Item) getGraphGuarantees() trace.Guarantees {
+	switch {
+	case i.UsesGuarantees:
+		return i.Guarantees
+	case i.IsSecondCrash:
+		return trace.Guarantees{AtomicSizes: i.Guarantees.AtomicSizes, OrdersSector: i.Guarantees.OrdersSector}
+	}
+	return trace.Guarantees{}
+}
+
+// verifyGuarantees sets Item.Guarantees.
+func (e *evaluation) verifyGuarantees() {
+	if e.item.Guarantees = e.selector.Progress.Guarantees; e.hasSeveralRanks() {
+		e.item.Guarantees = e.selector.oracle.VerifyGuarantees(e.class.Trace, e.item.Guarantees)
+	}
+}
+
+// needsGuarantees reports whether the item is on the bare contract, and does not pass there with leaves. It then adds
+// an item that can explain each failure.
+func (e *evaluation) needsGuarantees(table *guard.Table, leaves []explore.Leaf) bool {
+	if e.item.UsesGuarantees {
+		return false
+	}
+	suspects, limits := confirm.GroupLeaves(table, leaves)
+	for _, suspect := range suspects {
+		added := e.item
+		suspect.IsSecondCrash = added.IsSecondCrash
+		added.IsKnownClass, added.Latent = true, &suspect.Assertion
+		e.LatentItems = append(e.LatentItems, added)
+	}
+	e.HasLatentLimit = len(limits) > 0
+	return len(suspects)+len(limits) > 0
+}
+
+// evaluateWithGuarantees repeats the item. A part belongs to one graph, so it leaves that to an item for the whole.
+func (e *evaluation) evaluateWithGuarantees() error {
+	if e.item.UsesGuarantees = true; e.item.Part == nil {
+		return e.evaluateClass()
+	}
+	e.item.Part, e.item.HasPairItems = nil, true
+	e.Items = append(e.Items, e.item)
+	return nil
+}
+
+// explainLatentPairs is explainLatentFailure for a second crash.
+func (e *evaluation) explainLatentPairs(pairs *secondcrash.Evaluation) {
+	candidates, _ := pairs.ListCandidates()
+	for _, candidate := range candidates {
+		failure, assertion := candidate.Failure, confirm.GetAssertion(candidate.Failure)
+		if assertion.IsSecondCrash = true; assertion != *e.item.Latent {
+			continue
+		}
+		found := report.LatentFinding{
+			Layer: string(failure.Layer), Title: "second crash after a restart: " + failure.Damage, Message: failure.Message,
+			Fix: "Call fsync_dir in run after each change to a name that restart relies on.",
+		}
+		if lost, last := pairs.FindOrdering(candidate); lost != nil {
+			first, second := secondcrash.DescribeCall(lost), secondcrash.DescribeCall(last)
+			found.Title += " if " + first.Call + " is lost (" + first.Path + ")"
+			found.Orderings = []report.Ordering{{Kind: report.Order, First: first, Second: second}}
+			found.Fix = finding.FormatRestartFix(first, second, lost.Call.OldPath)
+		}
+		e.LatentFindings = append(e.LatentFindings, found)
+	}
+}
+
+// explainLatentFailure adds the findings of Item.Latent among leaves.
+func (e *evaluation) explainLatentFailure(table *guard.Table, leaves []explore.Leaf) {
+	leaves = slices.DeleteFunc(leaves, func(leaf explore.Leaf) bool {
+		return leaf.Failure == nil || confirm.GetAssertion(*leaf.Failure) != *e.item.Latent
+	})
+	for _, found := range explain.FindCauses(table, explore.Result{Leaves: leaves}) {
+		e.LatentFindings = append(e.LatentFindings, report.NewLatentFinding(found))
+	}
+}
+
+// addLatentItems keeps the first item of each assertion.
+func (p *Progress) addLatentItems(items []Item) {
+	for _, item := range items {
+		if !slices.ContainsFunc(p.LatentItems, func(other Item) bool { return *other.Latent == *item.Latent }) {
+			p.LatentItems = append(p.LatentItems, item)
+		}
+	}
+}
+
+// queueLatentItems follows the last other item. It queues those whose assertion is shown to hold on real servers.
+func (p *Progress) queueLatentItems() {
+	for _, item := range p.LatentItems {
+		breaksAssertion := func(cause confirm.Cause) bool { return cause.Assertion == *item.Latent }
+		if len(p.listErrors()) == 0 && !slices.ContainsFunc(p.Knowledge.Causes, breaksAssertion) {
+			p.Queue = append(p.Queue, item)
+		}
+	}
+	p.LatentItems = nil
+}
