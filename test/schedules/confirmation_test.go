@@ -146,16 +146,10 @@ def check(io):
     if io.exists("/b/x") and io.read_file("/b/x") == b"B" and io.reached("mG"):
         fail("forbidden outcome")
 `
-	var violation error
 	executions := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 1})
-	if messages := executions[len(executions)-1].Execution.Errors; len(messages) > 0 {
-		violation = fmt.Errorf("the selection has the errors %q", messages)
+	if requireNoScheduleErrors(t, executions); countCoverage(executions[0], "refuted_failures") == 0 {
+		t.Errorf("the coverage is %+v, expected a refuted failure", executions[0].Execution.Coverage)
 	}
-	testutil.ExpectKnownBug(
-		t,
-		"only the write that has raised the size in the recorded execution forces earlier names",
-		violation,
-	)
 }
 
 func TestCauseOfAnExtendingWriteCoversTheTailOfALaterOverwrite(t *testing.T) {

@@ -201,9 +201,14 @@ func (x *classIndex) locateMetadata(located *locatedChange, directoryIDs []uint6
 		}
 		event := &t.Events[diskEvents[index]]
 		located.stepIndex = x.findStep(event.Call, diskEvents[index])
-		located.isGuaranteed = located.isGuaranteed && event.Op != trace.Write &&
-			persistence.OrdersNames(t.Servers[event.Process].Model)
+		located.isGuaranteed = located.isGuaranteed && x.isJournaled(event)
 	}
+}
+
+// isJournaled reports whether event is a change of metadata that forces all earlier ones on its server.
+func (x *classIndex) isJournaled(event *trace.Event) bool {
+	return x.placement.HasLocalChanges && event.Op.IsDiskCall() && !event.Op.IsSync() && event.Op != trace.Write &&
+		persistence.OrdersNames(x.Trace.Servers[event.Process].Model)
 }
 
 // piece is a disk write of the data of a call from offset on.

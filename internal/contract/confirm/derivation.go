@@ -21,10 +21,12 @@ const (
 )
 
 // buildProblem returns the steps that the smallest crash of cube with syncs needs, and the index of each in x.Steps.
+// raisedSizes persist too.
 func (x *classIndex) buildProblem(
 	cube guard.Cube,
 	syncs []lengthSync,
 	model serverModel,
+	raisedSizes ...locatedChange,
 ) (p *problem, stepIndexes []int) {
 	for _, added := range syncs {
 		for _, call := range []int32{added.sync, x.Steps[added.writeStep].Call} {
@@ -50,6 +52,9 @@ func (x *classIndex) buildProblem(
 			isNeeded[slices.Max(x.requestSteps[x.Steps[added.writeStep].Call])] = true
 		}
 	}
+	for _, c := range raisedSizes {
+		isNeeded[c.stepIndex] = true
+	}
 	for index, predecessors := range slices.Backward(x.predecessors) {
 		for _, earlier := range predecessors {
 			isNeeded[earlier] = isNeeded[earlier] || isNeeded[index]
@@ -69,6 +74,9 @@ func (x *classIndex) buildProblem(
 	}
 	for call := range x.callChanges {
 		x.addCall(p, call, crashView{included, excluded, positions, model})
+	}
+	for _, c := range raisedSizes {
+		p.steps[positions[c.stepIndex]].changes = append(p.steps[positions[c.stepIndex]].changes, c.change)
 	}
 	for _, added := range syncs {
 		first, last := positions[x.requestSteps[added.sync][0]], positions[slices.Max(x.requestSteps[added.sync])]
@@ -157,7 +165,7 @@ func (x *classIndex) isRefuted(cube guard.Cube) bool {
 		return true
 	}
 	_, isRefuted := x.selectLengthSyncs(cube, guaranteedServers)
-	return isRefuted
+	return isRefuted || x.isRefutedBySize(cube)
 }
 
 // derivePlan returns an execution in which servers that follow model have cube, and then restartChanges.
