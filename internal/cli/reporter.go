@@ -32,7 +32,8 @@ func (f *reportFlags) addFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object per job per line")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "show no progress")
 	flags.BoolVar(&f.hasDetails, "details", false, "print every finding of every job, instead of each cause once")
-	flags.StringSliceVar(&f.gate.FailOn, "fail-on", nil, "`new`: exit with 1 only for a finding that the baseline does not have")
+	flags.StringSliceVar(&f.gate.FailOn, "fail-on", nil,
+		"`new`: exit with 1 only for a finding that the baseline does not have; latent: also for a latent finding")
 	flags.BoolVar(&f.gate.RequiresComplete, "require-complete", false, "exit with 3 if a job is BOUNDED")
 	flags.StringVar(&f.witnessDirectory, "witness-directory", "", "write NAME.FINDING_ID.witness for each finding to `DIR`")
 	flags.StringVar(&f.junitPath, "junit", "", "also write JUnit XML to `FILE`")

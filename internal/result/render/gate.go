@@ -15,15 +15,19 @@ type Gate struct {
 	FailOn           []string
 }
 
-// FailOnNew is the value of --fail-on with which a known finding is no failure.
-const FailOnNew = "new"
+// The values of --fail-on. With FailOnNew a known finding is no failure, and with FailOnLatent a latent one is.
+const (
+	FailOnNew    = "new"
+	FailOnLatent = "latent"
+)
 
 // Validate returns an error for an unknown value of --fail-on, and for one that needs a baseline unless hasBaseline.
 func (g Gate) Validate(hasBaseline bool) error {
 	for _, value := range g.FailOn {
 		switch {
+		case value == FailOnLatent:
 		case value != FailOnNew:
-			return fmt.Errorf("--fail-on is %q; expected %s", value, FailOnNew)
+			return fmt.Errorf("--fail-on is %q; expected %s or %s", value, FailOnNew, FailOnLatent)
 		case !hasBaseline:
 			return fmt.Errorf("--fail-on %s needs --baseline or --baseline-batch", value)
 		}
@@ -37,8 +41,12 @@ func (b Batch) GetGateVerdict(jobReport report.Report) report.Verdict {
 	if verdict == report.VerdictFailed && len(jobReport.Findings) > 0 && slices.Contains(b.FailOn, FailOnNew) {
 		verdict = b.getNewFindingVerdict(jobReport)
 	}
-	isFailure := verdict == report.VerdictFailed || verdict == report.VerdictError
-	if !isFailure && b.RequiresComplete && jobReport.Coverage.HasKind(report.ScheduleBound) {
+	switch failsOnLatent := slices.Contains(b.FailOn, FailOnLatent); {
+	case verdict == report.VerdictFailed || verdict == report.VerdictError:
+	case failsOnLatent && len(jobReport.LatentFindings) > 0:
+		return report.VerdictFailed
+	case failsOnLatent && jobReport.Coverage.HasKind(report.LatentLimit),
+		b.RequiresComplete && jobReport.Coverage.HasKind(report.ScheduleBound):
 		return report.VerdictUnknown
 	}
 	return verdict

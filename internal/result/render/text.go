@@ -129,6 +129,7 @@ func (w *textWriter) writeJobStatus(jobReport report.Report) {
 		jobReport.Coverage = selectCheckCoverage(jobReport.Coverage)
 	}
 	w.WriteString(FormatFields(DescribeCoverage(jobReport.Coverage)))
+	w.WriteString(FormatFields(DescribeLatentFindings(jobReport)))
 }
 
 func (w *textWriter) writeJob(jobReport report.Report) {

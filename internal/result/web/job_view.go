@@ -48,7 +48,7 @@ func (b viewBuilder) newJobView(index int, current api.Job) jobView {
 	jobReport := current.Report
 	view := jobView{
 		jobRow: b.newJobRow(index, current), Batch: current.Batch, Developer: current.Developer, SubmittedAt: current.SubmittedAt,
-		Fields: slices.Concat(render.DescribeReuse(jobReport), b.batch.DescribeLimits(jobReport),
+		Fields: slices.Concat(render.DescribeReuse(jobReport), b.batch.DescribeLimits(jobReport), render.DescribeLatentFindings(jobReport),
 			render.DescribeCoverage(jobReport.Coverage), describeConfiguration(current)),
 	}
 	if b.batch.BaselineName != "" {
