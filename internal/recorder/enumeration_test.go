@@ -105,7 +105,9 @@ func TestRestartsEqualPlainEnumeration(t *testing.T) {
 					if traced := formatImageAfterFault(t, recorded, fault.Process); !slices.Equal(m.startImages, []string{traced}) {
 						t.Fatalf("%s: the server starts on %q, but the trace has %q", recorded.Execution.Description, m.startImages, traced)
 					}
-					actual[describeRestart(g, fault.Process, fault.Position, m.startImages[0])] = true
+					if fault.Image != nil {
+						actual[describeRestart(g, fault.Process, fault.Position, m.startImages[0])] = true
+					}
 					hasLostConnection = hasLostConnection || errors.Is(m.lastError, wire.ErrConnectionLost)
 				}
 				if !maps.Equal(actual, expected) || list.IsBounded || !hasLostConnection {
@@ -122,7 +124,7 @@ func TestPowerLossAddsNoImageBeforeTheRestart(t *testing.T) {
 	m.searchFaults(t, trace.DefaultModel, func(baseline *recorder.Execution, record func(recorder.Fault) *trace.Trace) {
 		g := testutil.RequireValue(persistence.Build(baseline.Trace))(t)
 		for _, fault := range testutil.RequireValue(recorder.ListFaults(baseline, []string{recorder.ServerRestart}))(t).Faults {
-			if fault.Image.IsKill {
+			if fault.Image == nil || fault.Image.IsKill {
 				continue
 			}
 			faulty, legal := testutil.RequireValue(persistence.Build(record(fault)))(t), listImagesPlainly(g, fault.Process, fault.Position)

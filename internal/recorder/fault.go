@@ -4,6 +4,7 @@
 // baseline, which has none, up to the fault's position. The baseline therefore determines all faults:
 //
 //   - A server restarts before each of its events and after the last one, on its page cache or on each crash image.
+//     With several ranks, it is also killed after those have overtaken each of its responses.
 //   - Each disk call returns an error, after no effect, a part of it or all of it.
 //   - A rank is killed before each of its requests and collective calls.
 package recorder
@@ -23,6 +24,7 @@ const (
 	ServerRestart = "server-restart"
 	IOError       = "io-error"
 	RankKill      = "rank-kill"
+	AllKinds      = ServerRestart + "," + IOError + "," + RankKill
 )
 
 // Fault is one fault at one position of the baseline. The zero value is none.
@@ -34,7 +36,8 @@ type Fault struct {
 	// disk calls of all servers, or the requests and collective calls of the killed rank.
 	Position int
 
-	// Image is the disk of a restarted server.
+	// Image is the disk of a restarted server. If it is nil, the event at Position is a response that never arrives: the server
+	// first serves the other ranks, and is then killed.
 	Image *CrashImage
 
 	// Errno and Effect describe a failed disk call.
@@ -72,7 +75,7 @@ func GetSearch(ctx context.Context) SearchFunction {
 
 // ParseKinds returns the distinct elements of a comma-separated list, in a fixed order. "none" is the empty list.
 func ParseKinds(list string) ([]string, error) {
-	kinds, listed := []string{ServerRestart, IOError, RankKill}, strings.Split(list, ",")
+	kinds, listed := strings.Split(AllKinds, ","), strings.Split(list, ",")
 	if list == "" || list == "none" {
 		return nil, nil
 	}
@@ -100,6 +103,9 @@ func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error)
 	}
 	for server := 0; err == nil && slices.Contains(kinds, ServerRestart) && server < len(baseline.Trace.Servers); server++ {
 		err = list.addRestarts(baseline.Trace, server)
+	}
+	if slices.Contains(kinds, ServerRestart) && len(baseline.SendCounts) > 1 {
+		list.addLostResponses(baseline.Trace)
 	}
 	for rank := 0; slices.Contains(kinds, RankKill) && rank < len(baseline.SendCounts); rank++ {
 		for position := range baseline.SendCounts[rank] {

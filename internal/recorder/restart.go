@@ -78,6 +78,21 @@ func (l *FaultList) addRestarts(t *trace.Trace, server int) error {
 	return nil
 }
 
+// addLostResponses adds the restarts after which a rank resends a request whose effect the others have already used.
+func (l *FaultList) addLostResponses(t *trace.Trace) {
+	eventCounts, sends := make([]int, len(t.Servers)), map[int32]Fault{}
+	for _, event := range t.Events[:t.FindFaultMark(trace.NextJob)] {
+		if server := int(event.Process); server < len(t.Servers) {
+			if event.Op == trace.Send {
+				sends[event.Message] = Fault{Kind: ServerRestart, Process: server, Position: eventCounts[server]}
+			}
+			eventCounts[server]++
+		} else if fault, isResponse := sends[event.Message]; isResponse && event.Op == trace.Receive {
+			l.Faults = append(l.Faults, fault)
+		}
+	}
+}
+
 // listStates returns the crash states of the cut with eventCount events. The first loses nothing.
 func (h *serverHistory) listStates(eventCount int) (states []persistence.Set, isComplete bool) {
 	cut := h.graph.NewClass()

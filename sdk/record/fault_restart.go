@@ -15,9 +15,24 @@ import (
 // restartDuration is the time by which a restart advances the server's clock.
 const restartDuration = time.Millisecond
 
+// connectionTimeout is the time until a sender notices a lost connection. The calls of other ranks overtake its resent request.
+const connectionTimeout = 50 * time.Millisecond
+
+func (r *recorder) isRestartDue(server int) bool {
+	return r.isFaultPending(faults.ServerRestart, server) && r.serverEventCounts[server] == r.fault.Position
+}
+
+// killWithResponse restarts server, whose response in call has been held until now.
+func (r *recorder) killWithResponse(server int, call int32) error {
+	endpoint := &r.endpoints[server]
+	description := r.beginFault(endpoint.Name+" is killed and restarts, with a response that other ranks have overtaken", call)
+	r.addFaultMark(int32(server), call, trace.ServerKill, description)
+	return r.restartServer(server, endpoint.Disk)
+}
+
 // restartIfDue restarts server if its next event is the position of the fault. call is the client call of that event.
 func (r *recorder) restartIfDue(server int, call int32) error {
-	if !r.isFaultPending(faults.ServerRestart, server) || r.serverEventCounts[server] != r.fault.Position {
+	if !r.isRestartDue(server) || r.fault.Image == nil {
 		return nil
 	}
 	crashed, process, name := r.fault.Image, int32(server), r.endpoints[server].Name
@@ -43,7 +58,7 @@ func (r *recorder) restartIfDue(server int, call int32) error {
 // interruptAction reports whether the restart of server precedes the end of action. It then applies the part before the
 // restart, and the restart.
 func (r *recorder) interruptAction(server int, action *serverAction) (isInterrupted bool, err error) {
-	if !r.isFaultPending(faults.ServerRestart, server) {
+	if !r.isFaultPending(faults.ServerRestart, server) || r.fault.Image == nil {
 		return false, nil
 	}
 	remainingCount, task := r.fault.Position-r.serverEventCounts[server], r.getTask(action.Task)

@@ -77,26 +77,43 @@ func (r *recorder) handleRequest(e *exchange, index int) error {
 		return err
 	}
 	r.addReceive(int32(request.Server), e.call, e.messages[index])
-	sendResponse := func(response []byte, connectionErr error) {
-		message := r.addSend(int32(request.Server), e.call)
-		r.clock.scheduleDelivery(len(response), func() error {
-			if err := r.restartIfDue(int(e.sender), e.call); err != nil {
-				return err
-			}
-			r.addReceive(e.sender, e.call, message)
-			e.responses[index], e.err = response, cmp.Or(e.err, connectionErr)
-			if e.pendingCount--; e.pendingCount > 0 {
-				return nil
-			}
-			return e.resumeSender()
-		})
-	}
+	sendResponse := func(response []byte, connectionErr error) { r.sendResponse(e, index, response, connectionErr) }
 	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: e.origin, server: request.Server, sendResponse: sendResponse})}
 	input.Messages, input.pieces = [][]byte{request.Message}, request.Pieces
 	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
 		return err
 	}
 	return r.fireEarlyTimers(request.Server, r.plan.timers)
+}
+
+// sendResponse schedules the arrival of the response to e.requests[index], or else of the error of its connection.
+func (r *recorder) sendResponse(e *exchange, index int, response []byte, connectionErr error) {
+	server := e.requests[index].Server
+	isLost := r.isRestartDue(server) && r.fault.Image == nil
+	message, sender := r.addSend(int32(server), e.call), r.endpoints[server].inProcess
+	receiveResponse := func() error {
+		if r.endpoints[server].inProcess != sender && connectionErr == nil { // It has restarted meanwhile.
+			r.sendResponse(e, index, nil, wire.ErrConnectionLost)
+			return nil
+		}
+		if err := r.restartIfDue(int(e.sender), e.call); err != nil {
+			return err
+		}
+		r.addReceive(e.sender, e.call, message)
+		e.responses[index], e.err = response, cmp.Or(e.err, connectionErr)
+		if e.pendingCount--; e.pendingCount > 0 {
+			return nil
+		}
+		return e.resumeSender()
+	}
+	switch {
+	case isLost:
+		r.clock.scheduleAfter(connectionTimeout, func() error { return cmp.Or(r.killWithResponse(server, e.call), receiveResponse()) })
+	case connectionErr != nil:
+		r.clock.scheduleAfter(connectionTimeout, receiveResponse)
+	default:
+		r.clock.scheduleDelivery(len(response), receiveResponse)
+	}
 }
 
 // resumeTask ends an exchange or a sync of the task with the given ID.

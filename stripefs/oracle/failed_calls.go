@@ -14,6 +14,9 @@ import (
 // anonymousID is set in the ID that stands for whatever a failed creation has made, if no call has seen that.
 const anonymousID = 1 << 63
 
+// undoneOffset is the Offset of a change of names that a restart may have undone.
+const undoneOffset = -1
+
 type nameKey struct {
 	directoryID uint64
 	name        string
@@ -39,32 +42,31 @@ type objectUse struct {
 	call *trace.Call
 }
 
-// resolveFailedCalls replaces h.trace with a copy in which each change has its IDs and no failed name.
-func (h *history) resolveFailedCalls(rootID uint64) {
+// resolveFailedCalls replaces h.trace with a copy in which each change has its IDs and no failed name. With
+// addsUndoneCalls, a restart may have undone a call in progress, whose repetition has then acted on other objects.
+func (h *history) resolveFailedCalls(rootID uint64, addsUndoneCalls bool) {
 	r := &callResolver{
 		Trace: h.trace, rootID: rootID, restartEvent: h.trace.FindFaultMark(trace.ServerKill, trace.PowerLoss),
 		resolved: make([][]trace.Call, len(h.trace.Calls)), isUncertain: map[int32]bool{}, isDirectory: map[uint64]bool{rootID: true},
 	}
 	var pending []int
-	faultEvent := r.FindFault()
 	for index, call := range r.Calls {
 		name := strings.TrimPrefix(call.Name, trace.FailedPrefix)
 		if isCreation(&call) && call.FileID != 0 {
 			r.isDirectory[call.FileID] = name == "mkdir"
 		}
-		if slices.Contains([]string{"create", "mkdir", "unlink", "rmdir", "rename"}, name) && (call.HasFailed() || call.FileID == 0) {
+		changesName := slices.Contains([]string{"create", "mkdir", "unlink", "rmdir", "rename"}, name)
+		if changesName && (call.HasFailed() || call.FileID == 0) {
 			pending = append(pending, index)
 			continue
 		}
 		if call.HasFailed() && (name == "checkpoint" || (name == "write" || name == "truncate") && call.Offset >= 0 && call.Path != "") {
 			call.Name, r.isUncertain[call.Begin] = name, true
 		}
-		if isCreation(&call) && call.Begin < faultEvent && faultEvent < call.End { // It may have been undone, and repeated with a new ID.
-			undone := call
-			undone.FileID = anonymousID | uint64(call.Begin)
-			r.resolved[index], r.isDirectory[undone.FileID] = []trace.Call{undone}, !call.Created
+		if changesName && addsUndoneCalls && call.Begin < r.restartEvent && r.restartEvent < call.End {
+			pending = append(pending, index)
 		}
-		r.resolved[index] = append(r.resolved[index], call)
+		r.resolved[index] = []trace.Call{call}
 	}
 	r.findFirstUses()
 	for _, index := range pending {
@@ -117,6 +119,14 @@ func (r *callResolver) resolveCall(index int) {
 				calls = append(calls, call)
 			}
 		}
+	}
+	if repetition := r.resolved[index]; repetition != nil {
+		calls = slices.DeleteFunc(calls, func(undone trace.Call) bool { return undone.FileID == repetition[0].FileID })
+		for undone := range calls {
+			calls[undone].Offset = undoneOffset
+		}
+		r.resolved[index] = append(calls, repetition...)
+		return
 	}
 	r.resolved[index], r.isUncertain[call.Begin] = calls, r.Calls[index].HasFailed() || len(calls) > 1
 }
@@ -190,7 +200,7 @@ func (r *callResolver) isCertain(call *trace.Call) bool {
 
 // mayHaveFailed reports whether call stands for one whose effect is unknown.
 func (r *callResolver) mayHaveFailed(call *trace.Call) bool {
-	return r != nil && (r.isUncertain[call.Begin] || call.FileID&anonymousID != 0)
+	return r != nil && (r.isUncertain[call.Begin] || call.Offset == undoneOffset)
 }
 
 func (r *callResolver) buildTrace() *trace.Trace {

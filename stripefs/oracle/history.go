@@ -128,13 +128,20 @@ type identityError struct {
 
 // buildHistory returns an identityError if a call refers to an identity that no earlier call created.
 func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, error) {
+	h := newHistory(t, selected)
+	return h, h.indexCalls(rootID)
+}
+
+func newHistory(t trace.Indexed, selected contract) *history {
 	h := &history{trace: t.Trace, order: t.Order, patterns: t.Patterns, contract: selected, sectorSize: pageSize, objects: map[uint64]*object{}}
 	for _, server := range t.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
-	if h.nextJobEvent = t.FindFaultMark(trace.NextJob); t.FindFault() != trace.None {
-		h.resolveFailedCalls(rootID)
-	}
+	h.nextJobEvent = t.FindFaultMark(trace.NextJob)
+	return h
+}
+
+func (h *history) indexCalls(rootID uint64) error {
 	h.root = h.addObject(rootID, true, "/")
 	// A call can begin before the creation of the object that it acts on, so each pass is complete
 	// before the next one starts.
@@ -142,7 +149,7 @@ func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, 
 		for index := range h.trace.Calls {
 			call := &h.trace.Calls[index]
 			if err := pass(index, call); err != nil {
-				return nil, identityError{fmt.Errorf("%s %s at %s: %w", call.Name, call.Path, h.getSource(call), err), call}
+				return identityError{fmt.Errorf("%s %s at %s: %w", call.Name, call.Path, h.getSource(call), err), call}
 			}
 		}
 	}
@@ -159,7 +166,7 @@ func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, 
 	h.selectReadProbes()
 	h.selectBoundaryProbes()
 	h.selectListingProbes()
-	return h, nil
+	return nil
 }
 
 func (h *history) addObject(id uint64, isDirectory bool, objectPath string) *object {

@@ -83,7 +83,11 @@ func buildFaultProgram(t trace.Indexed, selected contract) (program task.Program
 		selected = commitContract
 	}
 	program.Recovery = stripefs.GetRecoveryProgram().Recovery
-	h, err := buildHistory(t, selected, uint64(stripefs.RootID))
+	// Only a crash can show a call that has been undone. The running servers must not.
+	h, running, rootID := newHistory(t, selected), newHistory(t, selected), uint64(stripefs.RootID)
+	h.resolveFailedCalls(rootID, true)
+	running.resolveFailedCalls(rootID, false)
+	err = errors.Join(h.indexCalls(rootID), running.indexCalls(rootID))
 	if wrong, isWrong := errors.AsType[identityError](err); isWrong {
 		failure := &task.Failure{Damage: damageWrongIdentity, File: wrong.call.Path, Message: wrong.Error()}
 		program.Oracle = []task.Phase{newFailingPhase(wrong.call.End, failure)}
@@ -91,7 +95,7 @@ func buildFaultProgram(t trace.Indexed, selected contract) (program task.Program
 	}
 	application, err := h.buildScriptProgram()
 	program.Oracle = slices.Concat(
-		h.buildFileSystemPhases(), []task.Phase{h.buildObservationPhase()}, h.buildCheckpointPhases(h.indexCheckpoints()),
+		h.buildFileSystemPhases(), []task.Phase{running.buildObservationPhase()}, h.buildCheckpointPhases(h.indexCheckpoints()),
 		application.Oracle, []task.Phase{h.buildNewFilePhase()},
 	)
 	return program, err

@@ -3,6 +3,7 @@ package suite
 import (
 	"embed"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,8 +34,8 @@ func GetFaultSuite(name string) Suite { return faultSuites[name]() }
 func listQuickFaultFamilies() []Family {
 	models := persistence.GetModelNames()
 	return []Family{
-		newFaultFamily("faults", newFaultScriptFamily(), trace.DefaultModel),
-		newFaultFamily("faults-unordered", newFaultScriptFamily(), "unordered"),
+		newFaultFamily("faults", newFaultScriptFamily(false), trace.DefaultModel), // The library's crash states there are among those on unordered.
+		newFaultFamily("faults-unordered", newFaultScriptFamily(true), "unordered"),
 		newFaultFamily("faults-data1", addRetries(newDataFamily(1)), models...),
 		newFaultFamily("faults-names1", addRetries(newNameFamily(1)), models...),
 	}
@@ -43,7 +44,7 @@ func listQuickFaultFamilies() []Family {
 func listFurtherFaultFamilies() (families []Family) {
 	models := persistence.GetModelNames()
 	for _, model := range models {
-		for _, family := range []Family{newFaultScriptFamily(), addRetries(newDataFamily(1)), addRetries(newNameFamily(1))} {
+		for _, family := range []Family{newFaultScriptFamily(true), addRetries(newDataFamily(1)), addRetries(newNameFamily(1))} {
 			families = append(families, newFaultFamily(fmt.Sprintf("faults-%s-%s", family.Name, model), family, model))
 		}
 	}
@@ -62,11 +63,12 @@ func newFaultFamily(name string, family Family, models ...string) Family {
 	}}
 }
 
-func newFaultScriptFamily() Family {
+func newFaultScriptFamily(hasCheckpoints bool) Family {
 	entries, _ := faultScripts.ReadDir("faults") // The directory is embedded.
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !hasCheckpoints && strings.HasPrefix(entry.Name(), "checkpoint") })
 	return Family{Name: "scripts", Count: len(entries), build: func(index int, _ *rand.Rand) Workload {
 		script, _ := faultScripts.ReadFile("faults/" + entries[index].Name())
-		return Workload{Script: string(script)}
+		return Workload{Name: strings.TrimSuffix(entries[index].Name(), ".star"), Script: string(script)}
 	}}
 }
 

@@ -25,7 +25,7 @@ const (
 
 // Workload is a script with the disks and the schedule to record it on.
 type Workload struct {
-	// Name is the family and the index in it.
+	// Name is the family, and the index or the name in it.
 	Name, Script string
 	Disks
 	Seed uint64
@@ -72,7 +72,7 @@ type Family struct {
 	isAppended bool
 	// metadataModels, unless empty, are the models of the metadata servers in successive ranges.
 	metadataModels []string
-	// build returns a workload without its name and seed, and perhaps without disks. random depends only on its index in the suite.
+	// build returns a workload without its seed, and perhaps without name and disks. random depends only on its index in the suite.
 	build func(index int, random *rand.Rand) Workload
 }
 
@@ -143,7 +143,7 @@ func (s Suite) GetWorkload(index int) Workload {
 	buildIndex, disks := family.locateWorkload(index - family.Start)
 	workload := family.build(buildIndex, random)
 	workload.Disks = cmp.Or(workload.Disks, disks)
-	workload.Name, workload.Seed = fmt.Sprintf("%s-%d", family.Name, index-family.Start), random.Uint64N(1000)
+	workload.Name, workload.Seed = family.Name+"-"+cmp.Or(workload.Name, fmt.Sprint(index-family.Start)), random.Uint64N(1000)
 	workload.Script = workload.formatHeader() + workload.Script
 	return workload
 }

@@ -57,12 +57,10 @@ func (a faultArguments) newUnit() job.Unit {
 // listFaultKinds returns the faults that spec selects. A suite has all by default.
 func listFaultKinds(spec job.Spec) ([]string, error) {
 	if spec.Options.Suite != "" {
-		return recorder.ParseKinds(cmp.Or(spec.Options.Faults, defaultSuiteFaults))
+		return recorder.ParseKinds(cmp.Or(spec.Options.Faults, recorder.AllKinds))
 	}
 	return recorder.ParseKinds(spec.Options.Faults)
 }
-
-const defaultSuiteFaults = "none"
 
 // addFaultUnit starts the faults of a job that is no suite, in the last root unit, which has the given result.
 func addFaultUnit(spec job.Spec, result *job.Result) {

@@ -52,7 +52,8 @@ type fixUnit struct {
 // markPendingFixes makes the job start a unit of job.FixKind, if a fix of one of findings can be tested.
 func markPendingFixes(spec job.Spec, findings report.Findings) {
 	for index, found := range findings {
-		findings[index].IsFixPending = !spec.Options.SkipFixTests && !spec.Target.IsZero() && !spec.HasChecker && repair.IsRepairable(found)
+		findings[index].IsFixPending = !spec.Options.SkipFixTests && !spec.Target.IsZero() && !spec.HasChecker &&
+			found.Workload == nil && repair.IsRepairable(found)
 	}
 }
 
