@@ -3,16 +3,19 @@ package input
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 // Preparer makes jobs of sources. It is safe for concurrent use.
@@ -62,6 +65,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
 	header, err := trace.ReadHeader(prepared.TracePath)
+	if kinds, _ := recorder.ParseKinds(p.Options.Faults); err == nil && len(kinds) > 0 {
+		err = requireScriptTrace(prepared.TracePath)
+	}
 	if err != nil {
 		return Job{}, err
 	}
@@ -89,6 +95,15 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared.Spec.Options.Engine, err = analysis.SelectEngine(header, prepared.Spec)
 	return prepared, err
+}
+
+// requireScriptTrace returns an error unless a job can record further executions of the trace at path.
+func requireScriptTrace(path string) error {
+	recorded, err := trace.ReadFileWithoutData(path)
+	if err == nil && !script.IsRecordingOfRun(recorded) {
+		return errors.New(`--faults needs a script; for a Go program, pass it only to "crashcut record"`)
+	}
+	return err
 }
 
 // ProcessSources calls process for each source, the largest file first, on parallelism goroutines.

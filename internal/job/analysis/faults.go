@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -101,9 +100,6 @@ func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 	if err != nil {
 		return result, err
 	}
-	if request.Workload.Main == "" {
-		return job.Result{Error: `--faults needs a script; pass it to "crashcut record" for a Go program`}, nil
-	}
 	u := &suiteUnit{ctx: ctx, spec: spec, environment: environment}
 	var screened protocol.FaultResult
 	err = u.useTarget(func() (err error) {
@@ -140,7 +136,7 @@ func (a faultArguments) buildRequest(
 		return workload, request, err
 	}
 	source, err := trace.ReadFileWithoutData(tracePath)
-	if err == nil && script.IsRecordingOfRun(source) {
+	if err == nil {
 		request.Workload, request.Servers = source.Workload, source.Servers
 	}
 	return workload, request, err
