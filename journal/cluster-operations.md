@@ -1,6 +1,6 @@
 # Priorities, batch-system workers and large ledgers
 
-All figures are from one shared 32-core machine, with three coordinators and four slots, one run each.
+All figures are from one shared 32-core machine, with three coordinators and four slots, and from one run unless stated.
 
 ## The interactive class
 
@@ -47,7 +47,7 @@ With 84,000 cancelled scripts, which are as many blobs as 42,000 finished ones h
 
 | | before | after | change |
 | --- | --- | --- | --- |
-| `nodes wait` | 22 s | WAIT | 16 reads at once, in a round that starts on request |
-| an idle coordinator | 0.18 cores | IDLE | a round every 25 s instead of 5 s |
+| `nodes wait` | 22 s | 4 to 8 s in three runs | 16 reads at once, in a round that starts on request |
+| an idle coordinator | 0.18 cores | 0.08 cores | a round every 25 s instead of 5 s |
 
 `nodes wait` still reads every byte, so with large traces the disks' bandwidth bounds it. Trusting earlier reads would miss damage since.

@@ -35,7 +35,7 @@ var brokenBuilds = []struct {
 	},
 	{"votes with an empty disk", []overlay.Edit{{
 		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
-		Old: "len(reporters)+waivedCount < len(n.members)-1", New: "len(reporters) == 0",
+		Old: "len(reporters)+waivedCount < len(n.members)-1", New: "len(reporters)+waivedCount == 0",
 	}, {
 		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
 		Old: "n.countIntactDisks(reporters) <= len(n.members)/2", New: "false",
