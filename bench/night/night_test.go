@@ -100,9 +100,7 @@ func TestNightsOfEarlierReleasesAreReproducible(t *testing.T) {
 	} {
 		hash := sha256.New()
 		for _, workload := range generateNight(t, Options{Seed: 7, Count: 20, Scale: 1, WithoutRestarts: withoutRestarts}) {
-			// Without this correction, the correct form of log_truncation fails after two crashes for some sizes of records.
-			const correction = "min(length, 1 << 30)]  # A torn length can be an invalid index."
-			hash.Write([]byte(strings.Replace(workload.Script, correction, "length]", 1)))
+			hash.Write([]byte(workload.Script))
 		}
 		if actual := hex.EncodeToString(hash.Sum(nil)); actual != expected {
 			t.Errorf("with WithoutRestarts %v, the scripts have the hash %s, expected %s", withoutRestarts, actual, expected)

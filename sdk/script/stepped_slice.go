@@ -2,6 +2,7 @@ package script
 
 import (
 	"encoding/binary"
+	"math"
 	"unsafe"
 
 	"go.starlark.net/starlark"
@@ -26,8 +27,8 @@ var SliceOperandWrapper = starlark.NewBuiltin(steppedOperandName,
 func CompileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.Program, error) {
 	wrapperNames := map[*syntax.Expr]string{}
 	syntax.Walk(tree, func(node syntax.Node) bool {
-		if slice, isSlice := node.(*syntax.SliceExpr); isSlice && slice.Step != nil {
-			wrapperNames[&slice.X] = steppedOperandName
+		if slice, isSlice := node.(*syntax.SliceExpr); isSlice {
+			addSliceWrappers(slice, wrapperNames)
 		}
 		addLimitWrappers(node, wrapperNames)
 		return true
@@ -41,11 +42,39 @@ func CompileFile(tree *syntax.File, predeclared starlark.StringDict) (*starlark.
 		end := ends[operand]
 		*operand = &syntax.CallExpr{Fn: &syntax.Ident{NamePos: end, Name: name}, Lparen: end, Args: []syntax.Expr{*operand}, Rparen: end}
 	}
-	predeclared[steppedOperandName] = SliceOperandWrapper
+	predeclared[steppedOperandName], predeclared[SliceBoundWrapper.Name()] = SliceOperandWrapper, SliceBoundWrapper
 	for _, wrapper := range limitWrappers {
 		predeclared[wrapper.Name()] = wrapper
 	}
 	return starlark.FileProgram(tree, predeclared.Has)
+}
+
+// SliceBoundWrapper is ClampSliceBound as a function of a script.
+var SliceBoundWrapper = starlark.NewBuiltin("<slice bound>",
+	func(_ *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
+		return ClampSliceBound(arguments[0]), nil
+	})
+
+// ClampSliceBound returns an equivalent of bound that fits 32 bits. The language permits a bound of any size, as a torn
+// length gives, whereas the interpreter raises an error.
+func ClampSliceBound(bound starlark.Value) starlark.Value {
+	if integer, isInteger := bound.(starlark.Int); isInteger {
+		if _, err := starlark.AsInt32(integer); err != nil {
+			return starlark.MakeInt(integer.Sign() * math.MaxInt32)
+		}
+	}
+	return bound
+}
+
+func addSliceWrappers(slice *syntax.SliceExpr, wrapperNames map[*syntax.Expr]string) {
+	if slice.Step != nil {
+		wrapperNames[&slice.X] = steppedOperandName
+	}
+	for _, bound := range []*syntax.Expr{&slice.Lo, &slice.Hi} {
+		if *bound != nil {
+			wrapperNames[bound] = SliceBoundWrapper.Name()
+		}
+	}
 }
 
 func wrapSliceOperand(operand starlark.Value) starlark.Value {

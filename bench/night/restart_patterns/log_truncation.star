@@ -12,7 +12,7 @@ def scan_log(io, data):
     record_count, offset = 0, 0
     while offset + 8 <= len(data):
         length, checksum = decode_u32(data[offset:offset + 4]), decode_u32(data[offset + 4:offset + 8])
-        payload = data[offset + 8:offset + 8 + min(length, 1 << 30)]  # A torn length can be an invalid index.
+        payload = data[offset + 8:offset + 8 + length]
         if length == 0 or len(payload) < length or io.crc32c(payload) != checksum:
             break
         if length != len(restart_payload):
