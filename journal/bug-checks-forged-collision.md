@@ -11,6 +11,6 @@ From the project's own records; it had no test.
 - **Rejected on paper:** all triples at any size. That only moves the boundary, and 4% of the correct files of 1,000 pages have one.
 - **Tests:** `TestForgedCollisionThatChanceCannotExplainDoesNotPass`; `TestForgedCollisionThatResemblesChanceDoesNotPass` is expected to fail.
 
-The same argument keeps `TestTrailerAfterLongRealDataPasses` open. After 60 unsynced pages, about 2^28 sets of holes have the next four bytes of data as their CRC, so
+The same argument makes a trailer after long real data a limit (`TestTrailerAfterLongRealDataDoesNotFail`). After 60 unsynced pages, about 2^28 sets of holes have the next four bytes of data as their CRC, so
 the stock interpreter fails in reachable states. Whether that is chance depends on how the writer got those bytes, which no trace shows:
 `TestCRCOfTornPrefixInsideChecksummedDataNeverPasses` has writers that mean them as a CRC.

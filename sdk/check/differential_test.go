@@ -183,3 +183,21 @@ def check(io):
 	}
 	f.requireSameFailures(f.findClasses(false, 0), stockResult)
 }
+
+// A torn length in the header of a record gives such bounds.
+func TestSliceBoundsOfAnySizeAreClamped(t *testing.T) {
+	f := newFixture(t, `
+def setup(io): io.create("/a")
+def run(io, rank): io.write(io.open("/a"), 0, ("a" * 600)[:1 << 40])
+def check(io):
+    data = io.read_file("/a")
+    for bound in [1 << 31, 1 << 70, len(data) + (1 << 31), io.crc32(data) + (1 << 31)]:
+        if data[-bound - 1:bound] != data or data[bound:] or data[bound::-1] != data[::-1] or [1, 2][1:bound] != [2]:
+            fail("unexpected slice")
+`, workload.Options{SectorSize: sectorSize})
+	for _, isInterpreted := range []bool{false, true} {
+		if leaves := f.findClasses(isInterpreted, 0).Leaves; len(leaves) > 0 {
+			t.Errorf("with isInterpreted %t, a leaf has the failure %+v, expected no leaf", isInterpreted, leaves[0].Failure)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package check_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // appendingWorkload appends count lines without a sync. It takes count, the expression of a line, and the body of check.
@@ -151,12 +149,10 @@ func TestLargeMaxsplitMatchesStockInterpreter(t *testing.T) {
 }
 
 func TestLengthOfJoinedLinesNeedsNoEnumeration(t *testing.T) {
-	var violation error
-	source := formatTextWorkload(`len("\n".join(text.split("\n")[:25])) > 200000`)
-	if newFixture(t, source, workload.Options{}).findClasses(false, 64).usesInterpreter {
-		violation = errors.New("the lazy evaluator left some crashes undecided")
+	for _, lines := range []string{`text.split("\n")[:25]`, `text.splitlines()[:-1]`} {
+		requireLazyVerdict(t, formatTextWorkload(`len("\n".join(`+lines+`)) > 200000`), false)
+		requireLazyVerdict(t, formatTextWorkload(`len("\n".join(`+lines+`)) > 20000`), true)
 	}
-	testutil.ExpectKnownBug(t, "len of a join enumerates", violation)
 }
 
 func TestMembershipOfLinesWithFewContentsIsEnumerated(t *testing.T) {

@@ -1,7 +1,6 @@
 package check_test
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 const appendSealed = `write_all(io, file, seal(io, get_data(io, "new")))`
@@ -27,16 +25,13 @@ func TestChanceCollisionIsNoFailure(t *testing.T) {
 	}
 }
 
-func TestTrailerAfterLongRealDataPasses(t *testing.T) {
+// See journal/bug-checks-forged-collision.md for why these crashes cannot pass either.
+func TestTrailerAfterLongRealDataDoesNotFail(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fmt.Sprintf(trailerWorkload, `b""`, appendSealed, trailerTests[0]), workload.Options{})
-	var violation error
-	if result := f.findClasses(false, 512); f.isPossible(result.failed) {
-		t.Fatal("some crash fails, expected none")
-	} else if f.isPossible(result.unexplored) {
-		violation = errors.New("some crashes are unexplored")
+	if f.isPossible(f.findClasses(false, 512).failed) {
+		t.Error("some crash fails, expected none")
 	}
-	testutil.ExpectKnownBug(t, "a checksum trailer after long unsynced real data is unexplorable", violation)
 }
 
 // The outer trailer makes the inner CRC a part of checksummed data.

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/check/internal/lazy"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs/oracle"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -234,31 +235,60 @@ def store_chunks(io, data):
     file = io.create("/index")
     for start in range(0, len(data), 7):
         io.write(file, start, data[start:start + 7])
+def accumulate_lines(names):
+    text = ""
+    for name in names + names[1:]:
+        text += name
+        text += "\n\n" if "d" in names else "\n"
+    return text
 def load_index(io):
     return str(io.read_file("/index"))
 `
 
 func TestRestartEncodesListingsAsTheStockInterpreterDoes(t *testing.T) {
-	t.Parallel()
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
 	const prologue = `    names = [name for name in reversed(io.list_dir("/dir")) if io.holds("/dir/" + name, 0, "1")]` + "\n    "
 	f := newRestartFixture(t, listedFilesSource)
 	for encoded, decoders := range map[string][]string{
 		`json.encode(names)`: {"json.decode(%s)", "%s.count('c')"},
 		`json.encode({name: [len(names), 1.0, None] for name in names}) + "\n"`: {"json.decode(%s).items()"},
-		`"\n".join(names)`:                         {"%s.splitlines()", "%s.split()", `%s.split("\n")`},
-		`",".join(names) + ",end,"`:                {`%s.split(",")`},
-		`"".join([name + "\n" for name in names])`: {"%s.splitlines()", `%s.split("\n")`},
-		`bytes("[" + "".join(names)) + b"]"`:       {"%s[2:5]"},
+		`"\n".join(names)`:                                                 {"%s.splitlines()", "%s.split()", `%s.split("\n")`},
+		`",".join(names) + ",end,"`:                                        {`%s.split(",")`},
+		`"".join([name + "\n" for name in names])`:                         {"%s.splitlines()", `%s.split("\n")`},
+		`"3\n" + " ".join(names) + " "`:                                    {`%s.partition("\n")`, `%s.partition("c")[2].split(" ")`, "%s.strip().split()", `%s.lstrip("3")`},
+		`"%d: %s\n" % (len(names), names)`:                                 {`%s.split(",")`, `%s.rstrip("\n")`},
+		`"<{0}{0!r}>".format("".join(names))`:                              {"%s"},
+		`"<{}>".format(",".join(names))`:                                   {`%s.strip(">").partition("<")`},
+		`json.encode({"names": tuple(names)})`:                             {"json.decode(%s)"},
+		`accumulate_lines(names)`:                                          {"%s.splitlines()", `%s.strip().split("\n")`},
+		`bytes([48 + int(name in names) for name in io.list_dir("/dir")])`: {"%s[1:]"},
+		`bytes("[" + "".join(names)) + b"]"`:                               {"%s[2:5]"},
 	} {
 		for _, decoder := range decoders {
 			for _, writer := range []string{`io.write(io.create("/index"), 0, %s)`, "store_chunks(io, %s)"} {
-				restart := prologue + fmt.Sprintf(writer+"; store_result(io, "+decoder+")", encoded, "load_index(io)")
+				restart := prologue + fmt.Sprintf(writer+"; store_result(io, hash(repr(("+decoder+",))))", encoded, "load_index(io)")
 				t.Run(fmt.Sprintf(decoder, fmt.Sprintf(writer, encoded)), func(t *testing.T) {
 					if f.requireAgreement(t, restart, false) {
 						t.Error("the evaluator has abandoned restart")
 					}
 				})
 			}
+		}
+	}
+}
+
+func TestRestartAppendsAListingAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
+	f := newRestartFixture(t, listedFilesSource)
+	for _, next := range []string{"offset + len(name) + 1", `io.size("/index")`, "offset + 2"} {
+		if f.requireAgreement(t, `    file, offset = io.create("/index"), 0
+    for name in io.list_dir("/dir"):
+        if io.holds("/dir/" + name, 0, "1"):
+            io.write(file, offset, name + "\n")
+            offset = `+next+`
+    store_result(io, load_index(io).splitlines())`, false) {
+			t.Errorf("the evaluator has abandoned the writes at %s", next)
 		}
 	}
 }

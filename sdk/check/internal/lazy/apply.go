@@ -151,9 +151,12 @@ func (e *evaluator) applyFormat(name string, operands []value, operation stockOp
 	copies, samples := s.copyValues(operands, 0)
 	// Whether formatting fails depends only on the types, except for a character or a key.
 	format, _, _ := asString(operands[0])
+	if arguments, isList := operands[len(operands)-1].(*list); isList && arguments.isTuple && name == "%" {
+		return formatOperands(operands) // The number of arguments varies.
+	}
 	if s.isExpensive && !s.isUnsupported && isStock(operands[0]) && !strings.Contains(format, "%c") && !strings.Contains(format, "%(") {
 		if sample, err := operation(samples); err == nil {
-			return &thunk{sample: sample, compute: func() value { return formatOperands(copies) }}
+			return &thunk{sample: sample, compute: func() value { return e.formatEncoded(copies, formatOperands) }}
 		}
 	}
 	return formatOperands(operands)
@@ -164,6 +167,8 @@ type snapshot struct {
 	*evaluator
 	// isExpensive means that the values may have many stock forms, and isUnsupported that the results are void.
 	isExpensive, isUnsupported bool
+	// isForJSON converts tuples to lists, which have the same encoding.
+	isForJSON bool
 	// copies maps each container that has been copied completely to its copy.
 	copies map[value]value
 }
@@ -202,6 +207,9 @@ func (s *snapshot) copyValue(v value, depth int) (copied, sample value) {
 	switch v := v.(type) {
 	case starlark.Tuple:
 		copies, samples := s.copyValues(v, depth+1)
+		if s.isForJSON {
+			return s.newList(listEntries(copies)), nil
+		}
 		return starlark.Tuple(copies), starlark.Tuple(samples)
 	case *choice:
 		sample = s.getSample(v.cases[0].value)
@@ -215,7 +223,7 @@ func (s *snapshot) copyValue(v value, depth int) (copied, sample value) {
 		return &choice{cases: cases}, sample
 	case *list:
 		s.isExpensive = s.isExpensive || slices.ContainsFunc(v.entries, func(entry guarded) bool { return needsFork(entry.value) })
-		return s.newList(copyEntries(v.entries)), s.getSample(v)
+		return s.newList(copyEntries(v.entries)).convertSequence(v.isTuple && !s.isForJSON), s.getSample(v)
 	case *table:
 		result := s.newTable(v.isSet)
 		values, _ := s.copyValues(v.values, depth+1)
@@ -223,7 +231,9 @@ func (s *snapshot) copyValue(v value, depth int) (copied, sample value) {
 			result.addEntry(key.condition, key.value, values[index])
 		}
 		return result, s.getSample(v)
-	case *text, *number, *thunk:
+	case *number: // A restart formats numbers in order to write them.
+		s.isExpensive = s.isExpensive || s.restart == nil || s.isForJSON || s.narrowNumber(*v).countValues() > s.eagerLimit
+	case *text, *thunk:
 		s.isExpensive = true
 	}
 	return v, s.getSample(v)

@@ -125,6 +125,9 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		if t, isText := first.(*text); isText {
 			return e.transcodeText(t, true)
 		}
+		if codes := asSequence(first); codes != nil && codes.isDense() {
+			return e.collectBytes(codes.entries)
+		}
 	case "int":
 		if t, isText := first.(*text); isText {
 			e.failWhere(e.testSubstring(t, "\x00"), "int: invalid literal")
@@ -132,14 +135,10 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		if _, isNumber := first.(*number); isNumber {
 			return first
 		}
-	case "list":
-		return e.forkOnEntries(first, func(entries []guarded) value { return e.newList(entries) })
+	case "list", "tuple":
+		return e.forkOnEntries(first, func(entries []guarded) value { return e.newList(entries).convertSequence(name == "tuple") })
 	case "reversed":
 		return e.forkOnEntries(first, func(entries []guarded) value { return e.newList(reverseEntries(entries)) })
-	case "tuple":
-		return e.enumerateCases(func() value {
-			return e.forkOnElements(first, func(elements []value) value { return starlark.Tuple(elements) })
-		})
 	case "set":
 		result := e.newTable(true)
 		e.forkOnEntries(first, func(entries []guarded) value { return e.storeEntries(result, entries, nil) })
@@ -154,6 +153,28 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 		return e.quantifyElements(first, name == "all")
 	}
 	return nil
+}
+
+// collectBytes implements bytes for entries that are always present. It returns nil unless all their cases are valid codes.
+func (e *evaluator) collectBytes(entries []guarded) value {
+	collected := &text{isBytes: true, length: newConstant(int64(len(entries)))}
+	var run cellRun
+	for position, entry := range entries {
+		cases := listCases(entry.value)
+		added := &cell{conditions: listConditions(cases)}
+		for _, current := range cases {
+			code, isInteger := asInteger(current.value)
+			if !isInteger || code != int64(byte(code)) {
+				return nil
+			}
+			added.variants = append(added.variants, string([]byte{byte(code)}))
+		}
+		collected.spans = run.appendCell(collected.spans, added, int64(position))
+	}
+	if e.hasFewContents(collected) {
+		return nil
+	}
+	return collected
 }
 
 // callAttributeBuiltin implements getattr and hasattr. The general form would bind a method to a copy of its receiver.

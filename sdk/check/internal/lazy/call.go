@@ -156,6 +156,9 @@ func (e *evaluator) getSample(v value) value {
 	case *text:
 		return newString("", v.isBytes)
 	case *list:
+		if v.isTuple {
+			return starlark.Tuple{}
+		}
 		return starlark.NewList(nil)
 	case *table:
 		if v.isSet {

@@ -132,6 +132,15 @@ func (x *exporter) isPresent(entry guarded) bool {
 }
 
 func (x *exporter) exportList(l *list) value {
+	if l.isTuple {
+		var elements starlark.Tuple
+		for _, entry := range l.entries {
+			if x.isPresent(entry) {
+				elements = append(elements, x.exportValue(entry.value))
+			}
+		}
+		return elements
+	}
 	if known := x.findExported(l, &l.container); known != nil {
 		return known
 	}

@@ -9,7 +9,7 @@ import (
 	"go.starlark.net/starlark"
 )
 
-// This file converts between values and the encodedData of json.encode and of join.
+// This file converts between values and the encodedData of json.encode, of join and of formats.
 
 // encodedDepthLimit bounds the nesting of a value whose JSON form is an encodedData.
 const encodedDepthLimit = 64
@@ -37,8 +37,7 @@ func (w *segmentWriter) narrowCondition(outer, inner condition) condition {
 }
 
 // writeEntries calls writeEntry with the condition of each entry, and puts separator between the present ones.
-// It returns the condition that one is present.
-func (w *segmentWriter) writeEntries(outer condition, entries []guarded, separator string, writeEntry func(condition, int)) condition {
+func (w *segmentWriter) writeEntries(outer condition, entries []guarded, separator string, writeEntry func(condition, int)) {
 	hasEntry := never
 	for index, entry := range entries {
 		if isPresent := w.narrowCondition(outer, entry.condition); isPresent != never {
@@ -47,7 +46,6 @@ func (w *segmentWriter) writeEntries(outer condition, entries []guarded, separat
 			hasEntry = w.Or(hasEntry, entry.condition)
 		}
 	}
-	return hasEntry
 }
 
 // preferEncodedText makes delayed, which has an encoding, enumerate its contents only if encodeLazily does not apply.
@@ -58,17 +56,37 @@ func (e *evaluator) preferEncodedText(delayed *thunk) {
 		if encoded == nil {
 			encoded = e.encodeLazily(delayed.encoding)
 		}
-		if encoded == nil || e.selectSample != nil {
+		switch {
+		case encoded == nil || e.selectSample != nil:
 			return enumerate()
+		case e.restart != nil:
+			return encoded
 		}
-		return encoded
+		return cmp.Or(e.tryEnumeration(enumerate), encoded)
 	}
 }
 
-// encodeLazily returns the result of a join or a json.encode in a restart. It returns nil if that is better enumerated.
+// writtenBudgetDivisor reduces the budget of tryEnumeration in a restart, where each result becomes a version of a file.
+const writtenBudgetDivisor = 16
+
+// tryEnumeration returns the result of enumerate, or nil if that overflows. Dependent conditions, such as those of the lines of
+// a log, have few combinations.
+func (e *evaluator) tryEnumeration(enumerate func() value) value {
+	budget := e.getEnumerationBudget() * int64(min(1, e.eagerLimit))
+	if e.restart != nil {
+		budget /= writtenBudgetDivisor
+	}
+	result := e.limitEnumeration(budget, enumerate)
+	if result == nil {
+		e.overflowCounts[e.position]++
+	}
+	return result
+}
+
+// encodeLazily returns the result of a join or a json.encode. It returns nil if that is better enumerated.
 // It uses no fact of the flow.
 func (e *evaluator) encodeLazily(encoded *encoding) value {
-	if e.restart == nil || e.selectSample != nil {
+	if e.selectSample != nil {
 		return nil
 	}
 	w := &segmentWriter{evaluator: e, conditions: map[condition]bool{}}
@@ -190,55 +208,86 @@ func (e *evaluator) copyDecoded(v value) value {
 	return decoded
 }
 
-// writeJoin adds separator.join(entries). It sets the fields if separator is one byte, or if it is empty and all entries are lines.
+// writeJoin adds separator.join(entries).
 func (w *segmentWriter) writeJoin(entries []guarded, separator string) {
-	hasFields := len(separator) <= 1
-	w.separator = cmp.Or(separator, "\n")
-	hasEntry := w.writeEntries(always, entries, separator, func(isPresent condition, index int) {
-		for _, current := range listCases(entries[index].value) {
-			content, isString := current.value.(starlark.String)
-			isSelected := w.narrowCondition(isPresent, current.condition)
-			w.addSegment(isSelected, string(content))
-			field, isTerminated := string(content), true
-			if separator == "" {
-				field, isTerminated = strings.CutSuffix(field, w.separator)
-			}
-			w.fields = append(w.fields, splitStock(isSelected, field, w.separator)...)
-			w.isUnsupported, hasFields = w.isUnsupported || !isString, hasFields && isTerminated
+	w.writeEntries(always, entries, separator, func(isPresent condition, index int) {
+		segments, isEncodable := w.listSegments(entries[index].value, false)
+		w.isUnsupported = w.isUnsupported || !isEncodable
+		for _, current := range segments {
+			w.addSegment(w.narrowCondition(isPresent, current.condition), current.content)
 		}
 	})
-	if w.fields = append(w.fields, guarded{w.Or(newCondition(separator == ""), hasEntry.Not()), starlark.String("")}); !hasFields {
-		w.fields = nil
-	}
 }
 
-// splitEncoded implements the methods that undo a join. It returns nil for any other call.
-func (e *evaluator) splitEncoded(t *text, name string, arguments []value) value {
-	d := e.findEncodedData(t)
-	if d == nil || d.fields == nil || t.isBytes {
-		return nil
-	}
-	var fields []guarded
-	switch {
-	case name == "split" && len(arguments) == 1 && arguments[0] == value(starlark.String(d.separator)):
-		fields = d.fields
-	case name == "split" && len(arguments) == 0 && isSpace(d.separator[0]):
-		for _, field := range d.fields {
-			for word := range strings.FieldsSeq(string(field.value.(starlark.String))) {
-				fields = append(fields, guarded{field.condition, starlark.String(word)})
-			}
+// placeholder stands for an encoded operand in the stock implementation of a format.
+// Its name also occurs in its quoted form.
+const placeholder, placeholderName = "\xff" + placeholderName + "\xff", "<encoded operand>"
+
+// listPlaceholder is placeholder in all formats, whereas repr quotes a string.
+type listPlaceholder struct{ starlark.NoneType }
+
+func (listPlaceholder) String() string { return placeholder }
+
+// encodeOperand returns the segments of an operand of a format and its placeholder, or nil if it is better enumerated.
+func (e *evaluator) encodeOperand(operand value) ([]segment, value) {
+	switch operand := operand.(type) {
+	case *thunk:
+		if operand.encoding != nil {
+			return e.encodeOperand(e.encodeLazily(operand.encoding))
 		}
-	case name == "splitlines" && len(arguments) == 0 && d.separator == "\n":
-		fields = slices.Clone(d.fields)
-		hasLater := never
-		for index, field := range slices.Backward(d.fields) {
-			if field.value == value(starlark.String("")) { // The last field is no line if it is empty.
-				fields[index].condition = e.And(field.condition, hasLater)
-			}
-			hasLater = e.Or(hasLater, field.condition)
+	case *text:
+		if d := e.findEncodedData(operand); d != nil && !operand.isBytes {
+			return d.segments, starlark.String(placeholder)
 		}
-	default:
-		return nil
+	case *list:
+		if operand.isTuple || slices.ContainsFunc(operand.entries, func(entry guarded) bool { return !isStock(entry.value) }) {
+			break
+		}
+		elements := e.newList(operand.entries)
+		for index, entry := range operand.entries {
+			elements.entries[index].value = starlark.String(entry.value.String())
+		}
+		if segments, _ := e.encodeOperand(e.encodeLazily(&encoding{operand: elements, separator: ", "})); segments != nil {
+			return slices.Concat([]segment{{always, "["}}, segments, []segment{{always, "]"}}), listPlaceholder{}
+		}
 	}
-	return e.newList(slices.DeleteFunc(slices.Clone(fields), func(field guarded) bool { return field.condition == never }))
+	return nil, nil
+}
+
+// replaceEncodedOperand applies encodeOperand to the first value in operands and their tuples that it accepts.
+func (e *evaluator) replaceEncodedOperand(operands []value) (segments []segment, replaced starlark.Tuple) {
+	for index, operand := range operands {
+		segments, replacement := e.encodeOperand(operand)
+		if elements, isTuple := operand.(starlark.Tuple); isTuple {
+			segments, replacement = e.replaceEncodedOperand(elements)
+		}
+		if segments != nil {
+			return segments, replaceOperand(operands, index, replacement)
+		}
+	}
+	return nil, nil
+}
+
+// formatEncoded returns format(operands), without an enumeration of the first operand that has an encoded form.
+func (e *evaluator) formatEncoded(operands []value, format func([]value) value) value {
+	inserted, replaced := e.replaceEncodedOperand(operands[1:])
+	if inserted == nil {
+		return format(operands)
+	}
+	if enumerated := e.tryEnumeration(func() value { return format(operands) }); enumerated != nil {
+		return enumerated
+	}
+	var before, after []segment
+	for _, current := range listCases(format(slices.Concat(operands[:1], []value(replaced)))) {
+		content, _, _ := asString(current.value)
+		parts := strings.Split(content, placeholder)
+		if len(parts) != 2 || strings.Count(content, placeholderName) > 1 {
+			return format(operands)
+		}
+		before, after = append(before, segment{current.condition, parts[0]}), append(after, segment{current.condition, parts[1]})
+	}
+	if encoded := e.newEncodedText(&encodedData{segments: slices.Concat(before, inserted, after)}); encoded != nil {
+		return encoded
+	}
+	return format(operands)
 }

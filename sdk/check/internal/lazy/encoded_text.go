@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -31,9 +32,6 @@ type encodedData struct {
 	// operand is nil, or the argument of json.encode, whose result whitespaceLength bytes follow.
 	operand          value
 	whitespaceLength int64
-	// fields is nil, or the result of split(separator).
-	fields    []guarded
-	separator string
 }
 
 func (d *encodedData) getLength() number { return d.starts[len(d.segments)] }
@@ -78,6 +76,9 @@ func (d *encodedData) buildCell(symbolic task.Symbolic, position int64) *cell {
 // newEncodedText returns the string of d, whose starts it sets. It returns nil if a segment is not valid UTF-8.
 func (e *evaluator) newEncodedText(d *encodedData) value {
 	d.segments = slices.DeleteFunc(d.segments, func(current segment) bool { return current.condition == never || current.content == "" })
+	if !slices.ContainsFunc(d.segments, func(current segment) bool { return current.condition != always }) {
+		return starlark.String(strings.Join((&exporter{evaluator: e}).exportSegments(d), ""))
+	}
 	d.starts = []number{newConstant(0)}
 	for index, current := range d.segments {
 		if !utf8.ValidString(current.content) {
@@ -153,14 +154,8 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 		return nil
 	}
 	joined := &encodedData{segments: slices.Concat(operands[0].segments, operands[1].segments)}
-	if suffix, _, isString := asString(right); isString {
-		first := operands[0]
-		if strings.Trim(suffix, jsonWhitespace) == "" {
-			joined.operand, joined.whitespaceLength = first.operand, first.whitespaceLength+int64(len(suffix))
-		}
-		if rest, isSeparated := strings.CutPrefix(suffix, first.separator); first.fields != nil && isSeparated {
-			joined.separator, joined.fields = first.separator, slices.Concat(first.fields, splitStock(always, rest, first.separator))
-		}
+	if suffix, _, isString := asString(right); isString && strings.Trim(suffix, jsonWhitespace) == "" {
+		joined.operand, joined.whitespaceLength = operands[0].operand, operands[0].whitespaceLength+int64(len(suffix))
 	}
 	if e.concatenations[key] == nil {
 		e.concatenations[key] = e.newEncodedText(joined)
@@ -171,11 +166,79 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 	return nil
 }
 
-func splitStock(isPresent condition, content, separator string) (fields []guarded) {
-	for field := range strings.SplitSeq(content, separator) {
-		fields = append(fields, guarded{isPresent, starlark.String(field)})
+// listSegments returns false unless each case of v is a stock or a whole encoded string, or such bytes if isBytes is set.
+// It uses no fact of the flow.
+func (e *evaluator) listSegments(v value, isBytes bool) (segments []segment, isEncodable bool) {
+	for _, current := range listCases(v) {
+		t, isText := asText(current.value)
+		if !isText || t.isBytes != isBytes {
+			return nil, false
+		}
+		d, start := t.findEncodedRange()
+		if content, _, isString := asString(current.value); isString {
+			d = &encodedData{segments: []segment{{always, content}}}
+		} else if d == nil || start != 0 || t.length != d.getLength() {
+			return nil, false
+		}
+		segments = e.appendSegments(segments, current.condition, d.segments)
 	}
-	return fields
+	return segments, true
+}
+
+func (e *evaluator) appendSegments(segments []segment, isPresent condition, added []segment) []segment {
+	e.chargeWork(conditionWork * len(added))
+	for _, current := range added {
+		segments = append(segments, segment{e.And(isPresent, current.condition), current.content})
+	}
+	return segments
+}
+
+// isAccumulation reports whether longer seems to extend shorter, which has many cases. A loop that appends to a string under
+// a condition doubles them in each iteration.
+func (e *evaluator) isAccumulation(shorter, longer value) bool {
+	prefixes, cases := listCases(shorter), listCases(longer)
+	isExtended := func(current guarded) bool {
+		prefix, _, isString := asString(current.value)
+		return isString && slices.ContainsFunc(cases, func(other guarded) bool {
+			content, _, _ := asString(other.value)
+			return len(content) > len(prefix) && strings.HasPrefix(content, prefix)
+		})
+	}
+	return len(prefixes) >= max(2, e.eagerLimit) && len(cases) >= len(prefixes) && isExtended(prefixes[0]) && isExtended(prefixes[len(prefixes)-1])
+}
+
+// mergeEncoded is mergeCases for an accumulation, and for encoded strings. It returns nil for other cases.
+func (e *evaluator) mergeEncoded(cases []guarded) value {
+	first, second := cases[0].value, cases[1].value
+	isOther := func(current guarded) bool { // A result of json.encode has to keep its operand.
+		t, isText := current.value.(*text)
+		return !isText || len(t.spans) != 1 || t.spans[0].source.encoded == nil || t.spans[0].source.encoded.operand != nil
+	}
+	if slices.ContainsFunc(cases, isOther) && !e.isAccumulation(first, second) && !e.isAccumulation(second, first) {
+		return nil
+	}
+	_, isBytes, _ := asString(e.getSample(listCases(first)[0].value))
+	alternatives, sharedCount := make([][]segment, len(cases)), math.MaxInt
+	for index, current := range cases {
+		segments, isEncodable := e.listSegments(current.value, isBytes)
+		if alternatives[index] = segments; !isEncodable {
+			return nil
+		}
+		count := 0
+		for count < min(sharedCount, len(segments)) && segments[count] == alternatives[0][count] {
+			count++
+		}
+		sharedCount = count
+	}
+	segments := slices.Clone(alternatives[0][:sharedCount])
+	for index, current := range cases {
+		segments = e.appendSegments(segments, current.condition, alternatives[index][sharedCount:])
+	}
+	if t, isText := e.newEncodedText(&encodedData{segments: segments}).(*text); isText {
+		t.isBytes = isBytes
+		return t
+	}
+	return nil
 }
 
 // exportSegments returns the content of d.

@@ -31,6 +31,9 @@ func (e *evaluator) getEnumerationBudget() int64 {
 
 // enumerateCases returns the result of body, whose forks may be exponential, or abandons the whole flow.
 func (e *evaluator) enumerateCases(body func() value) value {
+	if e.selectSample != nil { // Nothing forks.
+		return body()
+	}
 	result := e.limitEnumeration(e.getEnumerationBudget(), body)
 	if result == nil {
 		e.overflowCounts[e.position]++

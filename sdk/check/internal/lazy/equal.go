@@ -128,13 +128,9 @@ func (e *evaluator) testEqualLazily(a, b value, depth int) (result condition, is
 		if other, isText := asText(b); isText {
 			return e.testEqualTexts(a, other), true
 		}
-	case starlark.Tuple:
-		if other, isTuple := b.(starlark.Tuple); isTuple {
-			return e.testEqualEntries(listEntries(a), listEntries(other), depth), true
-		}
-	case *list:
-		if other, isList := b.(*list); isList {
-			return e.testEqualEntries(a.entries, other.entries, depth), true
+	case starlark.Tuple, *list: // b has the same type, or is a float.
+		if other := asSequence(b); other != nil {
+			return e.testEqualEntries(asSequence(a).entries, other.entries, depth), true
 		}
 	case *table:
 		if other, isTable := b.(*table); isTable {

@@ -21,6 +21,8 @@ type container struct {
 	getLength func() number
 	// completeValues, if not nil, has for each entry but the last the value that it has where the next is present.
 	completeValues []value
+	// origin is nil unless the entries are the first fields of a split.
+	origin *splitOrigin
 	entryOrder
 }
 
@@ -47,7 +49,7 @@ func getContainer(v value) *container {
 
 // beginWrite returns the condition that guards a write to c, or fails the flow if c cannot change.
 func (e *evaluator) beginWrite(c *container) condition {
-	c.getLength, c.completeValues, c.entryOrder = nil, nil, entryOrder{}
+	c.getLength, c.completeValues, c.origin, c.entryOrder = nil, nil, nil, entryOrder{}
 	switch {
 	case c.frozenOriginal != nil:
 		e.failFlow("cannot change a frozen " + c.frozenOriginal.Type())
@@ -74,6 +76,29 @@ func (e *evaluator) removeEntries(c *container, entries *[]guarded) {
 type list struct {
 	container
 	entries []guarded
+	// isTuple marks a tuple with an entry that is not always present. It never changes.
+	isTuple bool
+}
+
+// asSequence returns a list or a tuple as a list, which the caller must not change, and nil for any other value.
+func asSequence(v value) *list {
+	if elements, isTuple := v.(starlark.Tuple); isTuple {
+		return &list{entries: listEntries(elements), isTuple: true}
+	}
+	l, _ := v.(*list)
+	return l
+}
+
+// convertSequence returns l, which must be new, as a tuple if isTuple is set.
+func (l *list) convertSequence(isTuple bool) value {
+	if l.isTuple = isTuple; !isTuple || !l.isDense() {
+		return l
+	}
+	elements := make(starlark.Tuple, len(l.entries))
+	for index, entry := range l.entries {
+		elements[index] = entry.value
+	}
+	return elements
 }
 
 // entryLimit bounds the memory of one list. It holds the entries of all states, and so can be far longer than in any one.

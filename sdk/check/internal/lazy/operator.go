@@ -15,8 +15,8 @@ import (
 
 // stockOperators holds the operators that package starlark does not export, as functions.
 var stockOperators = func() starlark.StringDict {
-	const source = "def index(x, i): return x[i]\ndef slice(x, i, j, k): return wrap(x)[i:j:k] if k else x[i:j:k]\n"
-	predeclared := starlark.StringDict{"wrap": script.SliceOperandWrapper}
+	const source = "def index(x, i): return x[i]\ndef slice(x, i, j, k): return (wrap(x) if k else x)[clamp(i):clamp(j):k]\n"
+	predeclared := starlark.StringDict{"wrap": script.SliceOperandWrapper, "clamp": script.SliceBoundWrapper}
 	functions, err := starlark.ExecFileOptions(&syntax.FileOptions{}, new(starlark.Thread), "operators", source, predeclared)
 	if err != nil {
 		panic(err)
@@ -135,18 +135,13 @@ func (e *evaluator) applyLazyBinary(operator syntax.Token, left, right value) va
 		return e.applyArithmetic(operator, first, second)
 	}
 	switch left := left.(type) {
-	case starlark.Tuple:
-		if right, isTuple := right.(starlark.Tuple); isTuple && operator == syntax.PLUS {
-			e.chargeEntries(len(right), len(left)+len(right))
-			return append(left[:len(left):len(left)], right...)
-		}
-	case *list:
-		if right, isList := right.(*list); isList && operator == syntax.PLUS {
-			return e.newList(left.entries, right.entries)
+	case starlark.Tuple, *list:
+		if first, second := asSequence(left), asSequence(right); operator == syntax.PLUS && second != nil && first.isTuple == second.isTuple {
+			return e.newList(first.entries, second.entries).convertSequence(first.isTuple)
 		}
 	case *table:
 		if right, isTable := right.(*table); isTable && left.isSet && right.isSet {
-			return e.combineSets(operator, left, right)
+			return e.combineSets(operator, left, right.keys)
 		}
 	}
 	return nil
@@ -197,10 +192,8 @@ func (e *evaluator) applyArithmetic(operator syntax.Token, left, right number) v
 // testMembership returns nil if "in" has no lazy form for the operands.
 func (e *evaluator) testMembership(element, collection value) value {
 	switch collection := collection.(type) {
-	case starlark.Tuple:
-		return newBoolean(e.Or(listConditions(e.filterEqual(listEntries(collection), element))...))
-	case *list:
-		return newBoolean(e.Or(listConditions(e.filterEqual(collection.entries, element))...))
+	case starlark.Tuple, *list:
+		return newBoolean(e.Or(listConditions(e.filterEqual(asSequence(collection).entries, element))...))
 	case *table:
 		return e.forkOnKey(element, func(key value) value { return newBoolean(e.testKey(collection, key)) }, func() value {
 			if collection.isSet {
@@ -275,6 +268,9 @@ func (e *evaluator) setElement(container, index, assigned value) {
 				return e.storeKey(container, index, assigned)
 			}
 		case *list:
+			if container.isTuple {
+				break
+			}
 			return e.forkOnStock(index, func(index value) value {
 				position, isIndex := asIndex(index)
 				if !isIndex {
@@ -290,6 +286,7 @@ func (e *evaluator) setElement(container, index, assigned value) {
 // sliceValue evaluates operands[0][operands[1]:operands[2]:operands[3]].
 func (e *evaluator) sliceValue(operands []value) value {
 	sequence, step := operands[0], operands[3]
+	operands = []value{sequence, script.ClampSliceBound(operands[1]), script.ClampSliceBound(operands[2]), step}
 	t, isText := asText(sequence)
 	if n, isNumber := operands[1].(*number); isNumber && isText && t.mayBeOverlong() && n.minimum >= 0 && n.maximum <= math.MaxInt32 &&
 		operands[2] == starlark.None && step == starlark.None {
@@ -316,21 +313,16 @@ func (e *evaluator) sliceValue(operands []value) value {
 			return e.sliceText(t, start, *lazyEnd)
 		case isText:
 			return e.sliceText(t, start, newConstant(end))
-		case isList && l.isChain && start >= 0:
-			return e.sliceChain(l, int(start), int(end))
 		case isList:
-			return e.sliceEntries(l.entries, int(start), int(end))
+			return e.sliceList(l, int(start), int(end)).convertSequence(l.isTuple)
 		}
 	}
 	if l, isList := sequence.(*list); isList && operands[1] == starlark.None && operands[2] == starlark.None &&
 		step == starlark.MakeInt(-1) {
-		return e.newList(reverseEntries(l.entries))
+		return e.newList(reverseEntries(l.entries)).convertSequence(l.isTuple)
 	}
 	if _, isTuple := sequence.(starlark.Tuple); isTuple && areStock(operands[1:]) {
 		return e.runStock(operands, e.getStockOperator("slice"), nil) // The operator does not look at the elements.
-	}
-	if (isText || getContainer(sequence) != nil) && areStock(operands[1:]) { // Whether the indexes are valid does not depend on the content.
-		e.runStock(replaceOperand(operands, 0, e.getSample(sequence)), e.getStockOperator("slice"), nil)
 	}
 	return e.applyPure("slice", operands, e.getStockOperator("slice"))
 }

@@ -22,6 +22,12 @@ const preimageTimeLimit = 16
 
 // joinStrings returns separator.join(iterable).
 func (e *evaluator) joinStrings(separator, iterable value) value {
+	if needsFork(iterable) {
+		return e.forkOnValue(iterable, func(selected value) value { return e.joinStrings(separator, selected) })
+	}
+	if fields, isList := iterable.(*list); isList && fields.origin != nil && separator == value(starlark.String(fields.origin.separator)) {
+		return e.joinFields(fields.origin)
+	}
 	return e.forkOnEntries(iterable, func(entries []guarded) value {
 		elements := e.newList(e.simplifyEntries(entries))
 		for _, entry := range elements.entries {
@@ -180,7 +186,7 @@ func (n *jsonInspector) visitValue(v value) {
 
 // encodeJSON returns json.encode(v), or nil if that has no lazy form.
 func (e *evaluator) encodeJSON(v value) value {
-	s, inspector := &snapshot{evaluator: e, copies: map[value]value{}}, &jsonInspector{isVisited: map[*container]bool{}}
+	s, inspector := &snapshot{evaluator: e, copies: map[value]value{}, isForJSON: true}, &jsonInspector{isVisited: map[*container]bool{}}
 	copied, _ := s.copyValue(v, 2)
 	if inspector.visitValue(copied); s.isUnsupported || !s.isExpensive || inspector.hasOtherValue {
 		return nil
@@ -222,7 +228,7 @@ func (e *evaluator) addKillPreimages(c claim, delayed *thunk) {
 			return changeCount%2 == 1
 		}
 		selectCase := func(partition []condition) int32 { return int32(max(0, slices.IndexFunc(partition, holdsAtKill))) }
-		e.runOnSample(selectCase, e.enumerationBudget, func() value {
+		e.runOnSample(selectCase, e.workLimit/preimageTimeLimit, func() value {
 			return e.forkOnValue(delayed, func(data value) value { return e.addSampledPreimage(c, data) })
 		})
 	}

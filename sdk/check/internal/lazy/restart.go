@@ -165,10 +165,10 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 	if name == "write" {
 		e.logCall(name, arguments[:1])
 		arguments[1] = e.mergeEqualOffsets(arguments[1])
-		e.logPosition(arguments[1])
 		if result := e.callAppend(arguments); result != nil {
 			return result
 		}
+		e.logPosition(arguments[1])
 	}
 	return forkFrom(0, arguments)
 }

@@ -167,9 +167,14 @@ func (e *evaluator) crashVersions(file fsview.Node, edits []loggedEdit, final []
 	}
 	initial, isChanged, isAtRisk := overlay.listVersions(file)[0], e.Or(executions...), e.Or(risks...)
 	initial.condition = isChanged.Not()
-	torn := e.crashContent(file, e.readText(initial.node, 0, fsview.MaximumOffset), edits)
-	if !hasEncodedEdit(edits) { // The torn version has the final ones too, and a reader then forks less.
-		isAtRisk = always
+	var torn *text
+	switch content := e.readText(initial.node, 0, fsview.MaximumOffset); {
+	case !hasEncodedEdit(edits): // The torn version has the final ones too, and a reader then forks less.
+		torn, isAtRisk = e.buildTornContent(file, content, edits), always
+	case e.fillsFirstSector(file, content, edits):
+		torn, isAtRisk = e.crashFirstSector(edits)
+	default:
+		torn = e.deferTornContent(file, content, edits)
 	}
 	versions := []fileVersion{initial, overlay.newVersion(e.And(isChanged, isAtRisk), always, torn)}
 	for _, version := range final {

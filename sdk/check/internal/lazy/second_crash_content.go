@@ -35,12 +35,47 @@ type detachedSymbolic struct{ task.Symbolic }
 
 func (detachedSymbolic) ChargeWork(int64) {}
 
-// crashContent returns what a crash leaves of a file with the content initial, after edits.
-func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
-	if !hasEncodedEdit(edits) {
-		return e.buildTornContent(file, initial, edits)
+// fillsFirstSector reports whether edits are those of one write to the first sector of a file that has never had data.
+func (e *evaluator) fillsFirstSector(file fsview.Node, initial *text, edits []loggedEdit) bool {
+	crash := e.restart.Crash
+	return initial.length.maximum == 0 && len(crash.ListWrittenEnds(file)) == 0 && !slices.ContainsFunc(edits, func(logged loggedEdit) bool {
+		return logged.data.CallIndex != edits[0].data.CallIndex || logged.end.maximum > crash.GetSectorSize()
+	})
+}
+
+// crashFirstSector returns the condition that the file lacks the result of edits, which satisfy fillsFirstSector, and its content there.
+func (e *evaluator) crashFirstSector(edits []loggedEdit) (zeros *text, isLost condition) {
+	var losses []condition
+	for _, logged := range edits {
+		losses = append(losses, e.And(logged.data.Selector, e.testPersistedSector(logged, 0).Not()))
+		for _, size := range logged.sizes {
+			losses = append(losses, e.And(size.Selector, size.IsPersisted.Not()))
+		}
 	}
-	// The bytes of an encodedData are costly, and few programs read a torn one. An evaluator without a flow builds them on demand.
+	length := e.crashLength(newConstant(0), edits)
+	return newZeros(length.maximum).getSubtext(0, length), e.Or(losses...)
+}
+
+// crashLength returns what a crash leaves of the size of a file after edits, given the one before them.
+func (e *evaluator) crashLength(length number, edits []loggedEdit) number {
+	for _, logged := range edits {
+		for _, size := range logged.sizes {
+			length = e.selectNumber(e.And(size.Selector, size.IsPersisted), size.length, length)
+		}
+	}
+	return length
+}
+
+// testPersistedSector returns the condition that logged is made, and survives in the sector with index.
+func (e *evaluator) testPersistedSector(logged loggedEdit, index int64) condition {
+	first, _ := logged.getSectorRange(e.restart.Crash.GetSectorSize())
+	isKept := e.And(logged.data.IsExecuted, e.restart.Crash.TestLoss(logged.data, index-first).Not())
+	return e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
+}
+
+// deferTornContent is buildTornContent on demand, in an evaluator without a flow. The bytes of an encodedData are costly, and
+// few programs read a torn one.
+func (e *evaluator) deferTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
 	detached := e.newEvaluator(detachedSymbolic{e.Symbolic}, e.call, nil)
 	detached.restart, detached.workLimit = e.restart, math.MaxInt64/2
 	getTorn, lengths := sync.OnceValue(func() *text { return detached.buildTornContent(file, initial, edits) }), initial.length.listValues()
@@ -57,13 +92,11 @@ func (e *evaluator) crashContent(file fsview.Node, initial *text, edits []logged
 	return &text{isBytes: true, spans: []span{{source: &source{cellLength: 1, getCell: getCell, hasDependentCells: true}, end: length.maximum}}, length: length}
 }
 
+// buildTornContent returns what a crash leaves of a file with the content initial, after edits.
 func (e *evaluator) buildTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
-	sectorSize, length := e.restart.Crash.GetSectorSize(), initial.length
+	sectorSize, length := e.restart.Crash.GetSectorSize(), e.crashLength(initial.length, edits)
 	sectorEdits := map[int64][]loggedEdit{}
 	for _, logged := range edits {
-		for _, size := range logged.sizes {
-			length = e.selectNumber(e.And(size.Selector, size.IsPersisted), size.length, length)
-		}
 		for index, end := logged.getSectorRange(sectorSize); index < end; index++ {
 			e.workLimit += workPerVariant
 			sectorEdits[index] = append(sectorEdits[index], logged)
@@ -104,14 +137,12 @@ func cutWhere(isCut condition, t *text, length int64) *text {
 	return t.getSubtext(0, newNumber([]int64{length, t.length.maximum}, func(int) condition { return isCut.Not() }))
 }
 
-// crashSector is crashContent for the sector at start, which edits may change.
+// crashSector is buildTornContent for the sector at start, which edits may change.
 func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, writtenEnds []int64) *text {
 	crash, size, sector := e.restart.Crash, initial.length.maximum, initial
 	snapshots := make([]*text, len(edits))
 	for index, logged := range edits {
-		first, _ := logged.getSectorRange(size)
-		isKept := e.And(logged.data.IsExecuted, crash.TestLoss(logged.data, start/size-first).Not())
-		isPersisted := e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
+		isPersisted := e.testPersistedSector(logged, start/size)
 		snapshots[index] = e.readSector(logged.snapshot, start, size)
 		changed := snapshots[index]
 		if !crash.OrdersSector() { // The edit may persist without the earlier ones.

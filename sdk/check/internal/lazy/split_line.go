@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"math"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -92,6 +93,43 @@ func (e *evaluator) markChain(fields *list, t *text, starts, ends []occurrence, 
 		}
 		fields.completeValues = append(fields.completeValues, complete)
 	}
+}
+
+// splitOrigin describes the list text.split(separator)[:end], with the bounds of all fields.
+type splitOrigin struct {
+	text         *text
+	separator    string
+	starts, ends []occurrence
+	end          int
+}
+
+// joinFields returns the join of the fields with their separator, which is a prefix of their text.
+func (e *evaluator) joinFields(origin *splitOrigin) value {
+	indexes, cuts := make([]guarded, len(origin.starts)), slices.Concat([]occurrence{{0, always}}, origin.ends)
+	for index, start := range origin.starts {
+		indexes[index] = guarded{start.condition, starlark.MakeInt(index)}
+	}
+	for _, field := range e.sliceEntries(indexes, 0, origin.end).entries {
+		index, _ := asInteger(field.value)
+		cuts[index].condition = e.And(cuts[index].condition, field.condition.Not())
+	}
+	later, length := e.indexOccurrences(cuts[1:]), origin.text.length
+	prefix := origin.text.getSubtext(0, later.findFirst(0, length, later.listBounds(length)))
+	return e.selectValue(cuts[0].condition, starlark.String(""), prefix)
+}
+
+// sliceList returns l[start:end].
+func (e *evaluator) sliceList(l *list, start, end int) (sliced *list) {
+	if l.isChain && start >= 0 {
+		sliced = e.sliceChain(l, start, end)
+	} else {
+		sliced = e.sliceEntries(l.entries, start, end)
+	}
+	if l.origin != nil && l.origin.end == math.MaxInt32 && start == 0 {
+		sliced.origin = new(*l.origin)
+		sliced.origin.end = end
+	}
+	return sliced
 }
 
 // sliceChain is sliceEntries for entries of which each implies its predecessor, and a start that is not negative.

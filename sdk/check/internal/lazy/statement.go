@@ -184,9 +184,9 @@ func (e *evaluator) applyInPlace(operator syntax.Token, left, right value) value
 		return e.applyBinary(operator, left, right)
 	}
 	return e.forkOnValues([]value{left, right}, func(operands []value) value {
-		_, isList := operands[0].(*list)
+		l, isList := operands[0].(*list)
 		switch {
-		case isList && operator == syntax.PLUS:
+		case isList && !l.isTuple && operator == syntax.PLUS:
 			e.callMethod(operands[0], "extend", operands[1:], nil)
 		case isDict(operands[0]) && isDict(operands[1]) && operator == syntax.PIPE:
 			e.beginWrite(getContainer(operands[0])) // Unlike update, |= requires a mutable dict even if it adds nothing.

@@ -72,7 +72,7 @@ func isHashable(key value) bool {
 // forkOnKey calls body with each key that a table can store for v, and onUnhashable where there is none.
 func (e *evaluator) forkOnKey(v value, body func(key value) value, onUnhashable func() value) value {
 	return e.forkOnValue(v, func(key value) value {
-		if getContainer(key) != nil {
+		if getContainer(key) != nil && e.getSample(key).Type() != "tuple" {
 			return onUnhashable()
 		}
 		if isHashable(key) || e.isLazyKey(key) {
@@ -233,19 +233,26 @@ func (e *evaluator) testSubset(a, b *table, comparesValues bool, depth int) cond
 	return e.And(conjuncts...)
 }
 
+var setOperators = map[string]syntax.Token{"union": syntax.PIPE, "difference": syntax.MINUS, "intersection": syntax.AMP}
+
 // combineSets returns nil if the operator has no lazy form.
-func (e *evaluator) combineSets(operator syntax.Token, left, right *table) value {
-	if operator != syntax.PIPE && operator != syntax.MINUS {
+func (e *evaluator) combineSets(operator syntax.Token, left *table, right []guarded) value {
+	result := e.newTable(true)
+	var applyKey func(key value) value
+	switch operator {
+	case syntax.PIPE:
+		e.storeEntries(result, slices.Concat(left.keys, right), nil)
+		return result
+	case syntax.MINUS:
+		e.storeEntries(result, left.keys, nil)
+		applyKey = func(key value) value { return e.removeKey(result, key) }
+	case syntax.AMP:
+		applyKey = func(key value) value { return e.storeEntries(result, []guarded{{e.testKey(left, key), key}}, nil) }
+	default:
 		return nil
 	}
-	result := e.newTable(true)
-	e.storeEntries(result, left.keys, nil)
-	if operator == syntax.PIPE {
-		e.storeEntries(result, right.keys, nil)
-		return result
-	}
-	for _, key := range right.keys {
-		e.forkOnCondition(key.condition, func() value { return e.removeKey(result, key.value) }, returnNone)
+	for _, key := range right {
+		e.forkOnCondition(key.condition, func() value { return e.forkOnKey(key.value, applyKey, e.failUnhashable) }, returnNone)
 	}
 	return result
 }
@@ -279,6 +286,8 @@ func (e *evaluator) callTableMethod(t *table, name string, arguments []value) va
 		popped := e.lookUpKey(t, arguments[0], fallback)
 		e.removeKey(t, arguments[0])
 		return popped
+	case setOperators[name] != 0:
+		return e.forkOnEntries(arguments[0], func(entries []guarded) value { return e.combineSets(setOperators[name], t, entries) })
 	case name == "add":
 		return e.storeKey(t, arguments[0], starlark.None)
 	case name == "discard":

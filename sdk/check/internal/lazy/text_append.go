@@ -14,7 +14,10 @@ func (e *evaluator) callAppend(arguments []value) value {
 	if !isHandle || isStock(arguments[1]) || !isStock(arguments[2]) {
 		return nil
 	}
-	e.requireHandle(handle, true)
+	if e.appendSegment(e.requireHandle(handle, true).file, arguments[1], arguments[2]) {
+		return e.finishCall(handle.path, true)
+	}
+	e.logPosition(arguments[1])
 	e.forkOnValue(arguments[1], func(offset value) value {
 		if result := e.appendData(handle, offset, arguments[2]); result != nil {
 			return result
@@ -22,6 +25,43 @@ func (e *evaluator) callAppend(arguments []value) value {
 		return e.writeAtEachOffset(handle, offset, arguments[2])
 	})
 	return e.finishCall(handle.path, true)
+}
+
+// appendSegment reports whether written is a stock string, and offset the end of a file that holds only strings of restart.
+// If so, it makes the file an encodedData with one more segment.
+func (e *evaluator) appendSegment(file fsview.Node, offset, written value) bool {
+	overlay, isMerged := e.call.Overlay, never
+	data, _ := written.(starlark.String)
+	var others []fileVersion
+	var contents []guarded
+	for _, version := range overlay.listVersions(file) {
+		switch content := overlay.getContent(version.node); {
+		case e.simplifyCondition(version.condition) == never:
+			others = append(others, version)
+		case content == nil || data == "":
+			return false
+		default:
+			contents, isMerged = append(contents, guarded{version.condition, e.simplifyText(content)}), e.Or(isMerged, version.condition)
+		}
+	}
+	if len(contents) == 1 {
+		contents[0].condition = always
+	}
+	segments, isEncodable := e.listSegments(&choice{cases: contents}, true)
+	d := &encodedData{segments: append(segments, segment{e.getSelector(), string(data)})}
+	extended, isText := e.newEncodedText(d).(*text)
+	if !isEncodable || !isText {
+		return false
+	}
+	size := d.starts[len(d.segments)-1]
+	if !e.isExcludedInFull(e.testEqualValues(offset, size.toValue(), 0).Not()) {
+		return false
+	}
+	if extended.isBytes = true; e.restart.log != nil {
+		e.logEdit(file, edit{start: size, end: size.addConstant(int64(len(data))), isEncoded: true}, size, extended)
+	}
+	overlay.versions[file.Handle] = append(others, overlay.newVersion(isMerged, always, extended))
+	return true
 }
 
 // appendData is writeFile for stock data, and an offset that is the size of the file, whatever that is. A fork on the offset would

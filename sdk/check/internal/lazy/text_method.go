@@ -66,7 +66,7 @@ func (e *evaluator) callTextMethod(t *text, name string, arguments []value) valu
 			return e.forkOnValue(argument, callAgain)
 		}
 	}
-	if result := e.splitEncoded(t, name, arguments); result != nil {
+	if result := e.callEncodedMethod(t, name, arguments); result != nil {
 		return result
 	}
 	if result := e.callWithoutOptions(t, name, arguments); result != nil {
@@ -283,11 +283,15 @@ func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, ke
 			starts[index].condition = e.And(start.condition, t.length.testAtLeast(start.position+1))
 		}
 	}
+	origin := &splitOrigin{t, separator, starts, ends, math.MaxInt32}
 	// A field can end with a part of a longer separator, where the text ends inside that.
 	if keptLength > 0 || width > 1 {
 		separator = t.terminator
 	}
 	fields := e.listFields(t, starts, ends, separator, keptLength)
+	if keptLength == 0 {
+		fields.origin = origin
+	}
 	if width == 1 && !slices.ContainsFunc(starts[1:], func(next occurrence) bool { return t.mayLoseSeparator(next.position-1, firstByte) }) {
 		e.markChain(fields, t, starts, ends, firstByte)
 	}

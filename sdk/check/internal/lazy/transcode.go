@@ -84,7 +84,7 @@ func (e *evaluator) decodeResult(v value) value {
 	case *choice:
 		return e.mergeCases(decodeAll(v.cases))
 	case *list: // The method has made it, so nothing else refers to it.
-		v.entries = decodeAll(v.entries)
+		v.entries, v.origin = decodeAll(v.entries), nil
 		for index, complete := range v.completeValues {
 			v.completeValues[index] = e.decodeResult(complete)
 		}

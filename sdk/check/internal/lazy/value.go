@@ -183,6 +183,9 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if counter := e.mergeCounters(outer); counter != nil {
 		return counter
 	}
+	if encoded := e.mergeEncoded(outer); encoded != nil {
+		return encoded
+	}
 	flat := e.extendDecisionList(outer)
 	if flat == nil {
 		flat = e.flattenCases(outer)

@@ -1,6 +1,5 @@
 #!/bin/bash
-# known-bug
-# A correct read-only restart of 16 ranks is UNKNOWN if it makes a tuple of the existing parts. Status 1: the bug shows.
+# A correct read-only restart of 16 ranks passes although it makes a tuple of the existing parts.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 cat >job.star <<'END'
