@@ -34,8 +34,9 @@ func (c *checker) isRejectedByUpgrade(submission Submission) bool {
 func (c *checker) isEndedByUpgrade(submission Submission, status report.Status) bool {
 	// A worker refuses the target of a script that reaches the upgraded nodes.
 	isRefused := status == report.Error && submission.IsScript && submission.End.After(c.getUpgradeTime())
+	isInterrupted := status == report.Incomplete && submission.Start.Before(c.getUpgradeTime())
 	return submission.HasEarlierRelease && !c.isCompleteBeforeUpgrade[submission.JobID] &&
-		(status == report.Incomplete || isRefused) && strings.Contains(c.latest[submission.JobID].Report.Error, "rebuild")
+		(isInterrupted || isRefused) && strings.Contains(c.latest[submission.JobID].Report.Error, "rebuild")
 }
 
 // checkUpgrade requires that a job that was submitted after the upgrade equals NextReferences in every byte.

@@ -44,9 +44,13 @@ func (l *Load) controlJob(ctx context.Context, d *developer, jobID string, isRes
 	}
 	appendRecord := func(h *history.History) { h.Interruptions = append(h.Interruptions, record) }
 	l.Append(appendRecord)
+	l.mutex.Lock()
+	isEarlierClient := l.isBeforeUpgrade()
+	l.mutex.Unlock()
 	output := l.runClusterCommand(ctx, d, arguments...)
 	// A command that spans an upgrade is refused. The developer follows its remedy, once.
-	if output.exitStatus != 0 && strings.Contains(output.String(), "install the later release") && Sleep(ctx, retryDelay) {
+	isRefused := output.exitStatus != 0 && strings.Contains(output.String(), "install the later release")
+	if isEarlierClient && isRefused && Sleep(ctx, retryDelay) {
 		output = l.runClusterCommand(ctx, d, arguments...)
 	}
 	for isResume && output.exitStatus == exitRefused && Sleep(ctx, retryDelay) {

@@ -194,11 +194,16 @@ func (l *Load) StartBuild() error {
 	return l.addBuild()
 }
 
+// isBeforeUpgrade reports whether the developers still run the earlier release. It requires l.mutex.
+func (l *Load) isBeforeUpgrade() bool {
+	return l.config.HasUpgrade && l.clientPath == l.config.Night.GetProgramPath("crashcut")
+}
+
 // addBuild requires l.mutex.
 func (l *Load) addBuild() error {
 	b, err := l.writeBuild(slices.Concat(l.target, []byte(rand.Text())))
 	if err == nil {
-		b.isEarlierRelease = l.config.HasUpgrade && l.clientPath == l.config.Night.GetProgramPath("crashcut")
+		b.isEarlierRelease = l.isBeforeUpgrade()
 		l.builds = append(l.builds, b)
 	}
 	return err

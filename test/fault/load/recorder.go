@@ -161,8 +161,10 @@ func (r *Recorder) readJobs(
 	hashes := make([]digest.Hash, len(list.Jobs))
 	for index := range list.Jobs {
 		state := &list.Jobs[index]
-		state.Report.Verdict = state.Report.GetVerdict() // A coordinator of an earlier release sends none.
-		encoded, _ := codec.Marshal(state)               // It has just been decoded.
+		if h.HasUpgrade { // A coordinator of an earlier release sends no verdict.
+			state.Report.Verdict = state.Report.GetVerdict()
+		}
+		encoded, _ := codec.Marshal(state) // It has just been decoded.
 		hashes[index] = digest.HashBytes(encoded)
 	}
 
