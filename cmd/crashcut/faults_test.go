@@ -81,7 +81,7 @@ def check(io):
 `)
 	w.runCommand(0, "record", "--output", "plain.trace", "check.star", "--", "./model")
 	w.runCommand(0, "check", "plain.trace")
-	w.requireText(w.runCommand(2, "check", "plain.trace", "--faults", "io-error").stdout, "crashcut record")
+	w.requireText(w.runCommand(2, "check", "plain.trace", "--faults", "io-error").stderr, "crashcut record")
 	w.runCommand(0, "record", "--faults", recorder.AllKinds, "--output", "faults.trace", "check.star", "--", "./model")
 	w.requireText(w.runCommand(1, "check", "faults.trace", "--witness-directory", "out").stdout,
 		"; 1 finding", "check failed if fsync fails in main.main", "a server restarts", "a rank is killed")

@@ -2,9 +2,11 @@ package trace
 
 import "slices"
 
-// MaxExecutionCount limits the schedules and placements in one trace file, and MaxStoredExecutionCount those together
-// with the executions that have a fault.
-const MaxExecutionCount, MaxStoredExecutionCount = 256, 8192
+// MaxExecutionCount limits the schedules and placements in one trace file.
+const MaxExecutionCount = 256
+
+// MaxStoredExecutionCount limits those together with the executions that have a fault.
+const MaxStoredExecutionCount = 8192
 
 // Execution identifies a trace among the executions of one workload.
 type Execution struct {
