@@ -251,8 +251,8 @@ func (e *evaluator) combineSets(operator syntax.Token, left *table, right []guar
 	default:
 		return nil
 	}
-	for _, key := range right {
-		e.forkOnCondition(key.condition, func() value { return e.forkOnKey(key.value, applyKey, e.failUnhashable) }, returnNone)
+	for _, key := range right { // The stock difference of an empty set accepts unhashable keys.
+		e.forkOnCondition(key.condition, func() value { return e.forkOnKey(key.value, applyKey, e.abandonFlow) }, returnNone)
 	}
 	return result
 }
