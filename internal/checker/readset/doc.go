@@ -10,7 +10,7 @@
 // node implies all data. The other two lack the rename, once as a call and once as a micro-operation.
 //
 // The level of a region is the least number of micro-operations that one of its pairs has lost. Regions run in the order
-// of their levels. If the budget ends the search, probes crash at and lose each kind of call, wherever it occurs.
+// of their levels. If the budget cannot cover them, probes come first: they crash at and lose each kind of call, wherever it occurs.
 //
 // Runs happen in rounds, whose contents depend only on the results of earlier rounds. Measured times decide only how
 // a round is divided into work units.

@@ -3,7 +3,9 @@ package readset
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -64,6 +66,8 @@ type Runner struct {
 	marks       []persistence.Node
 	class       *persistence.Class
 	checker     *checker.Runner
+	// learned holds the classes that JudgePair has found.
+	learned []Run
 }
 
 // NewRunner returns a runner that starts the checker at its first use.
@@ -96,6 +100,31 @@ const maxSharedOutcomeLength = 32 << 10
 func (r *Runner) CheckImage(ctx context.Context, pair persistence.Set, files *image.Image) (*task.Failure, error) {
 	result, err := r.runChecker(ctx, files, checker.AppendOutput(nil, r.graph, r.marks, pair), true)
 	return result.Failure, err
+}
+
+// JudgePair returns the damage of pair, or "". It runs the checker only if neither s nor an earlier call has found its class.
+func (r *Runner) JudgePair(ctx context.Context, s *Search, pair persistence.Set) (damage string, err error) {
+	for _, runs := range [][]Run{s.Runs, r.learned} {
+		if index := slices.IndexFunc(runs, func(run Run) bool { return run.containsPair(pair) }); index >= 0 {
+			return runs[index].Damage, nil
+		}
+	}
+	result, err := r.runChecker(ctx, r.source.Build(pair), checker.AppendOutput(nil, r.graph, r.marks, pair), false)
+	if err != nil {
+		return "", err
+	}
+	run := r.newRun(result, r.findDependencies(pair, result.Accesses))
+	r.learned = append(r.learned, run)
+	return run.Damage, nil
+}
+
+func (r *Runner) newRun(result outcome, dependencies image.Dependencies) Run {
+	run := Run{HasNoFiles: result.HasNoFiles}
+	if result.Failure != nil {
+		run.Damage = result.Failure.Damage
+	}
+	run.In, run.Out = r.reduceDependencies(dependencies)
+	return run
 }
 
 // getOutcome runs the checker, unless some unit of the job has run it on equal files and output.
@@ -178,29 +207,52 @@ func (r *Runner) RunRequests(ctx context.Context, s *Search, first, end int, dea
 	return runs, nil
 }
 
-func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Run, error) {
-	var included, excluded []persistence.Node
+// buildPair returns the pair that request selects, and the nodes that define its region.
+func (r *Runner) buildPair(s *Search, request Request) (pair persistence.Set, included, excluded []persistence.Node) {
+	if request.Probe != nil {
+		return request.Probe.buildPair(r.graph), nil, nil
+	}
 	excludedSet := r.graph.NewSet()
 	for ancestor := request; ancestor.Parent != noParent; ancestor = s.Runs[ancestor.Parent].Request {
 		splits := s.Runs[ancestor.Parent].Splits
 		included, excluded = append(included, splits[:ancestor.Split]...), append(excluded, splits[ancestor.Split])
 		excludedSet.Add(splits[ancestor.Split])
 	}
-	pair := buildLargestPair(r.graph, excludedSet)
-	if request.Probe != nil {
-		pair = request.Probe.buildPair(r.graph)
+	return buildLargestPair(r.graph, excludedSet), included, excluded
+}
+
+// DescribeWidestRead returns an entry with the read that has kept s from finishing, or none if it has finished.
+func (r *Runner) DescribeWidestRead(ctx context.Context, s *Search) (report.Coverage, error) {
+	s.indexRuns()
+	widest := slices.MaxFunc(s.Runs, func(a, b Run) int { return len(a.In) - len(b.In) })
+	if _, openCount := s.findOpenLevel(); openCount == 0 || len(widest.In) == 0 {
+		return nil, nil
 	}
+	pair, _, _ := r.buildPair(s, widest.Request)
+	result, err := r.getOutcome(ctx, pair)
+	index := sort.Search(len(result.Accesses), func(index int) bool {
+		return slices.Contains(r.source.FindDependencies(pair, result.Accesses[:index+1]).In, widest.In[len(widest.In)/2])
+	})
+	if err != nil || index == len(result.Accesses) {
+		return nil, err
+	}
+	access := result.Accesses[index]
+	if access.Kind == image.ContentAccess && access.Length < image.WholeLength {
+		access.Path = fmt.Sprintf("%d bytes at offset %d of %s", access.Length, access.Offset, access.Path)
+	}
+	const text = "a read by which the checker depends on much unsynced data"
+	return report.Coverage{{Kind: "widest_read", Text: text, Items: []string{access.Path}}}, nil
+}
+
+func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Run, error) {
+	pair, included, excluded := r.buildPair(s, request)
 	result, err := r.getOutcome(ctx, pair)
 	if err != nil {
 		return Run{}, err
 	}
 	dependencies := r.findDependencies(pair, result.Accesses)
-	run := Run{Request: request, HasNoFiles: result.HasNoFiles}
-	if result.Failure != nil {
-		run.Damage = result.Failure.Damage
-	}
-	run.In, run.Out = r.reduceDependencies(dependencies)
-	if request.Probe == nil {
+	run := r.newRun(result, dependencies)
+	if run.Request = request; request.Probe == nil {
 		run.Splits, run.Levels = r.splitRegion(included, excluded, dependencies.In)
 	}
 	sectorCount := 0

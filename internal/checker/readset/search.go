@@ -24,8 +24,9 @@ const (
 const (
 	// maxLevel stands for all higher levels too.
 	maxLevel = 31
-	// minRoundLength is the number of runs that a round may have, however few there have been.
-	minRoundLength = 512
+	// minRoundLength is the number of runs that a round may have, however few there have been. Before the first failure,
+	// minEarlyRoundLength replaces it, because a finding waits for the end of its round.
+	minRoundLength, minEarlyRoundLength = 512, 8
 	// noParent is the parent of the first region and of probes.
 	noParent = -1
 )
@@ -117,12 +118,16 @@ func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...)
 // HasEarlyFailure reports whether a round has ended, a run has failed, and many runs are left.
 func (s *Search) HasEarlyFailure() bool {
 	const minOpenCount, minWidth = 32, 8
-	if len(s.Round) > 0 || !slices.ContainsFunc(s.Runs, func(run Run) bool { return run.Damage != "" }) {
+	if len(s.Round) > 0 || !s.hasFailure() {
 		return false
 	}
 	s.indexRuns()
 	_, openCount := s.findOpenLevel()
 	return openCount >= minOpenCount || openCount > 0 && s.maxWidth >= minWidth
+}
+
+func (s *Search) hasFailure() bool {
+	return slices.ContainsFunc(s.Runs, func(run Run) bool { return run.Damage != "" })
 }
 
 // PlanRound fills s.Round if it is empty. It stays empty if the search has ended.
@@ -141,15 +146,18 @@ func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {
 	}
 	budget, sample := getBudgets(options)
 	meanCost := (s.regionCost + s.probeCost) / int64(len(s.Runs))
-	// Each open region needs a run, and w independent nodes usually make 2^w classes.
-	if s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
-		budget = sample / 2
+	roundLength := max(minRoundLength, len(s.Runs))
+	if !s.hasFailure() {
+		roundLength = max(minEarlyRoundLength, len(s.Runs))
 	}
-	if s.ProbeCount == 0 && s.regionCost < budget {
-		limit := min(max(minRoundLength, len(s.Runs)), int((budget-s.regionCost+meanCost-1)/meanCost))
+	// Each open region needs a run, and w independent nodes usually make 2^w classes.
+	if s.ProbeCount > 0 || s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
+		budget = sample / 2
+		s.takeProbes(g, min(roundLength, int((budget-s.probeCost)/meanCost)))
+	}
+	if len(s.Round) == 0 && s.regionCost < budget {
+		limit := min(roundLength, int((budget-s.regionCost+meanCost-1)/meanCost))
 		s.takeRegions(level, min(limit, s.regionCounts[level]-s.TakenCounts[level]))
-	} else {
-		s.takeProbes(g, min(minRoundLength, int((sample/2-s.probeCost)/meanCost)))
 	}
 }
 

@@ -90,6 +90,9 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 		}
 	}
 	explanation, err := explain.BuildExplanation(table, classes, failingSamples, func(pair persistence.Set) ([]task.Failure, error) {
+		if u.judgeWithChecker != nil {
+			return u.judgeWithChecker(pair)
+		}
 		result, err := u.replayImage(protocol.ReplayRequest{Set: pair})
 		return result.Failures, err
 	})

@@ -21,6 +21,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -263,7 +264,7 @@ func (c *checkerUnit) publishEarlyFindings() (job.Result, error) {
 	if err != nil {
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
-	c.replayWithChecker = c.replayOnce
+	c.installReplays()
 	coverage := c.summary.Coverage
 	explanation, err := c.explainClasses(table, classes, nil)
 	if c.summary.Coverage = coverage; err == nil && !explanation.IsOverReplayBudget {
@@ -294,7 +295,7 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 		}
 		shards[index].Samples = nil // They lack the checker's verdict.
 	}
-	c.replayWithChecker = c.replayOnce
+	c.installReplays()
 	samples, err := c.replaySamples(pairs[1:])
 	if err == nil { // One sample runs the checker as a user does, without the observer.
 		samples = slices.Insert(samples, 0, sample{Pair: pairs[0]})
@@ -308,20 +309,47 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 		c.summary.Findings, c.summary.Coverage = nil, nil
 		return c.storeState(0)
 	}
-	c.summary.Statistics.RunCount += int64(len(c.Search.Runs))
+	if c.summary.Statistics.RunCount += int64(len(c.Search.Runs)); err != nil {
+		return result, err
+	}
+	coverage, err := c.runner.DescribeWidestRead(c.ctx, &c.Search)
+	c.summary.AddCoverage(coverage...)
 	return result, err
 }
 
-// replayOnce returns the verdict of a whole image, from c.Replays if possible.
-func (c *checkerUnit) replayOnce(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
-	key := digest.HashBytes(codec.MustMarshal([]any{request.Set, request.Restart, request.Directory != ""}))
+// installReplays makes the explanation and the audit run the checker. If the target passes every crash, shrinking needs no recovery.
+func (c *checkerUnit) installReplays() {
+	c.replayWithChecker = func(request protocol.ReplayRequest) (protocol.ReplayResult, error) {
+		return c.replayOnce(request, false, c.replayRequest)
+	}
+	if !slices.ContainsFunc(c.Shards, func(explored shardResult) bool { return len(explored.Exploration.Leaves) > 0 }) {
+		c.judgeWithChecker = func(pair persistence.Set) ([]task.Failure, error) {
+			result, err := c.replayOnce(protocol.ReplayRequest{Set: pair}, true, c.judgeClass)
+			return result.Failures, err
+		}
+	}
+}
+
+func (c *checkerUnit) judgeClass(request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	damage, err := c.runner.JudgePair(c.ctx, &c.Search, request.Set)
+	if damage != "" {
+		result.Failures = []task.Failure{{Layer: task.Application, Damage: damage}}
+	}
+	return result, err
+}
+
+// replayOnce returns the result of replay, from c.Replays if possible.
+func (c *checkerUnit) replayOnce(
+	request protocol.ReplayRequest, isClass bool, replay func(protocol.ReplayRequest) (protocol.ReplayResult, error),
+) (result protocol.ReplayResult, err error) {
+	key := digest.HashBytes(codec.MustMarshal([]any{request.Set, request.Restart, request.Directory != "", isClass}))
 	if known, isKnown := c.Replays[key]; isKnown {
 		return known, nil
 	}
 	if c.isPastDeadline() {
 		return result, errUnitDeadline
 	}
-	if result, err = c.replayRequest(request); err != nil {
+	if result, err = replay(request); err != nil {
 		return result, err
 	}
 	if c.Replays == nil {

@@ -43,6 +43,8 @@ type classUnit struct {
 	auditor *protocol.Client
 	// replayWithChecker replaces the auditor once the classes of the trace's checker are known.
 	replayWithChecker func(protocol.ReplayRequest) (protocol.ReplayResult, error)
+	// judgeWithChecker, unless nil, replaces the whole images that shrink a witness.
+	judgeWithChecker explain.Replayer
 	// knownLifecycle, unless nil, replaces the search of the life cycle.
 	knownLifecycle *protocol.LifecycleResult
 	// passingLifecycle, unless nil, replaces it if all first crashes pass.

@@ -292,7 +292,7 @@ func (u *Updater) updateFile(parent int, name string, n, previous *inode) error 
 			offset = n.sectors[index].key
 		}
 		expected := u.expected[:min(chunkSize, n.size-offset)]
-		if offset < oldSize && previous != nil && slices.Equal(n.getChunkSectors(offset), previous.getChunkSectors(offset)) {
+		if offset < oldSize && previous != nil && slices.EqualFunc(n.getChunkSectors(offset), previous.getChunkSectors(offset), shareMemory) {
 			continue
 		}
 		n.readData(expected, offset, u.source.sectorSize)
@@ -319,4 +319,9 @@ func (n *inode) getChunkSectors(offset int64) sortedMap[int64, *sector] {
 	first, _ := n.sectors.findKey(offset)
 	end, _ := n.sectors.findKey(offset + chunkSize)
 	return n.sectors[first:end]
+}
+
+// shareMemory reports whether two sectors have one offset and the same immutable bytes.
+func shareMemory(a, b keyValue[int64, *sector]) bool {
+	return a.key == b.key && len(a.value.data) == len(b.value.data) && &a.value.data[0] == &b.value.data[0]
 }

@@ -39,9 +39,12 @@ func NewFromFiles(files []File, sectorSize int64) (*Image, error) {
 			n.kind, directories[file.Path] = disk.Directory, n
 			continue
 		}
-		for sectorIndex, data := range file.Sectors {
-			n.sectors.setValue(int64(sectorIndex)*sectorSize, newSector(data[:min(int64(len(data)), sectorSize)]))
+		arena := make(sectorArena, 0, len(file.Sectors))
+		n.sectors = make(sortedMap[int64, *sector], len(file.Sectors))
+		for index, data := range file.Sectors {
+			n.sectors[index].key, n.sectors[index].value = int64(index)*sectorSize, arena.newSector(data[:min(int64(len(data)), sectorSize)])
 		}
+		n.sectors.removeAbsent()
 		n.setSize(file.Size, sectorSize)
 	}
 	return result, nil
