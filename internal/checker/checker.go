@@ -64,7 +64,7 @@ type Runner struct {
 	HasWidenedReads, NeedsExactReads bool
 	// IgnoresAccesses is that of observer.Request.
 	IgnoresAccesses bool
-	// Reference, unless it is zero, decides which missing Python modules are optional.
+	// Reference, unless it is zero, decides which failed searches are faults of the machine.
 	Reference Reference
 
 	// The directories are open before the checker first runs, so that it cannot redirect them.
@@ -82,8 +82,8 @@ type Runner struct {
 	// firstRequest is that of the first run on each image.
 	firstRequest observer.Request
 	accesses     []image.Access
-	// optionalModules were missing in a run that has passed.
-	optionalModules []string
+	// isRequired is nil until rejectFailedSearches needs it.
+	isRequired map[string]bool
 	// isPython, newestTrials and finalFiles back mayHideDamage.
 	isPython     bool
 	newestTrials map[newestTrial]bool
@@ -104,7 +104,7 @@ type runResult struct {
 // Start returns a runner of the executable file content program, which starts anew in each run. Images are built at
 // imageDirectory, which must be writable by the launcher's commands, as its parent must be.
 func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (*Runner, error) {
-	return startServer(ctx, launcher, program, imageDirectory, observer.Request{})
+	return startServer(ctx, launcher, program, imageDirectory, observer.Request{HasExactBlocks: true})
 }
 
 func startServer(
@@ -170,10 +170,10 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	variation.mayHideDamage = func(path string) bool { return r.mayHideDamage(img, output, path) }
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
-	if err != nil || variation.first.Status == 0 {
-		return nil, err
+	if err == nil {
+		err = r.rejectFailedSearches(img, output, variation.first)
 	}
-	if err := r.rejectMissingModules(img, output, variation.first); err != nil {
+	if err != nil || variation.first.Status == 0 {
 		return nil, err
 	}
 	if err := checkQuota(r.directory); err != nil {

@@ -39,7 +39,8 @@ func startRunner(t testing.TB, script string) (*Runner, *image.Image) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { runner.Close() })
-	return runner, image.NewBuilder(g).Build(g.NewSet())
+	runner.Reference = Reference{g, image.NewBuilder(g).Build}
+	return runner, runner.Reference.BuildFiles(g.NewSet())
 }
 
 func TestEachRunSeesAFreshImageAndOutput(t *testing.T) {

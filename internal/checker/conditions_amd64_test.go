@@ -11,6 +11,9 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -22,13 +25,14 @@ const (
 )
 
 // requireResults runs each checker twice in a sandbox, as a new process and as a fork, on an image with the files a to f.
-// The value is a prefix of the description of both results.
+// The value is a prefix of the description of both results. The output is empty only in the states without a crash.
 func requireResults(t *testing.T, expectedByProgram map[string]string) {
 	files := []image.File{{Path: "/disk", IsDirectory: true}}
 	for _, name := range strings.Split("abcdef", "") {
 		files = append(files, image.File{Path: "/disk/" + name, Size: 1, Sectors: [][]byte{[]byte(name)}})
 	}
 	img, limits := testutil.RequireValue(image.NewFromFiles(files, 4096))(t), sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
+	graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer(trace.DefaultModel, nil, nil)))(t)
 	for program, expected := range expectedByProgram {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +44,7 @@ func requireResults(t *testing.T, expectedByProgram map[string]string) {
 				testutil.RequireValue(Start(t.Context(), launcher, []byte(program), filepath.Join(launcher.ScratchDirectory, "new")))(t),
 				testutil.RequireValue(StartForking(t.Context(), launcher, []byte(program), launcher.ScratchDirectory))(t),
 			} {
+				runner.Reference = Reference{graph, func(persistence.Set) *image.Image { return img }}
 				for range 2 {
 					actual, isVerdict := describeRun(runner, img)
 					if !strings.HasPrefix(actual, expected) {
@@ -56,7 +61,7 @@ func requireResults(t *testing.T, expectedByProgram map[string]string) {
 }
 
 func describeRun(runner *Runner, img *image.Image) (description string, isVerdict bool) {
-	failure, err := runner.Run(img, nil)
+	failure, err := runner.Run(img, []byte("crashed"))
 	refusal, isRefused := errors.AsType[*protocol.TargetError](err)
 	switch {
 	case isRefused:
@@ -186,11 +191,12 @@ func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
 	files := []image.File{{Path: "/disk", IsDirectory: true}, {Path: "/disk/a", Size: 1, Sectors: [][]byte{{1}}}}
 	const enterImage = python + "import shutil; os.chdir(sys.argv[1] + '/disk'); "
 	for program, expected := range map[string][2]bool{
-		shell + `ls -t "$1/disk"`:             {true, false},
-		shell + `stat -c %b "$1/disk/a"`:      {false, true},
-		shell + `cd "$1/disk"; ls -l; ls -s`:  {},
-		enterImage + "os.path.getmtime('a')":  {true, false},
-		enterImage + "os.stat('a').st_blocks": {false, true},
+		shell + `ls -t "$1/disk"`:        {true, false},
+		shell + `stat -c %b "$1/disk/a"`: {false, true},
+		shell + `du "$1/disk"`:           {false, true},
+		shell + `cd "$1/disk"; ls -l; ls -s; test -s a; head -c 1 a; wc -c a; stat -c %s a`:       {},
+		enterImage + "os.path.getmtime('a')":                                                      {true, false},
+		enterImage + "os.stat('a').st_blocks":                                                     {false, true},
 		enterImage + "open('a').read(); import filecmp; filecmp.cmp('a', shutil.copy2('a', 'b'))": {},
 	} {
 		launcher := sandbox.Launcher{ScratchDirectory: t.TempDir()}
@@ -203,21 +209,12 @@ func TestUseOfTimesAndBlockCountsIsSeen(t *testing.T) {
 }
 
 func TestSearchForAnOptionalProgramKeepsTheFinding(t *testing.T) {
-	var violation error
-	if actual := describeLimitedRun(t, "-c 0", `test -e "$1/absent" || command -v absent-tool`); !strings.HasPrefix(actual, "status 3") {
-		violation = errors.New(actual)
-	}
-	testutil.ExpectKnownBug(t, "a checker that fails right after its test for an optional program gives no verdict", violation)
+	requireResults(t, map[string]string{shell + `test ! -s "$2" || command -v absent-tool || exit 3`: "status 3"})
 }
 
-func TestImportWithAnAlternativeBranchKeepsTheFinding(t *testing.T) {
-	testutil.RequirePrograms(t, "/usr/bin/python3")
-	const program = python + "try: import absent\nexcept ImportError: absent = None\nexit(absent.sum([3]) if absent else sum([3]))"
-	runner := testutil.RequireValue(Start(t.Context(), limitedLauncher("-c 0"), []byte(program), filepath.Join(t.TempDir(), "image")))(t)
-	defer runner.Close()
-	_, err := runner.Run(testutil.RequireValue(image.NewFromFiles([]image.File{{Path: "/disk", IsDirectory: true}}, 4096))(t), nil)
-	if err != nil && !errors.Is(err, job.ErrMissingProgram) {
-		t.Fatal(err)
-	}
-	testutil.ExpectKnownBug(t, "a checker that computes its result without an optional module gives no verdict", err)
+func TestMissingFileIsAFaultOnlyIfNoCrashIsNeededToMissIt(t *testing.T) {
+	requireResults(t, map[string]string{
+		shell + `test ! -s "$2" || cat /absent`: "status 1",
+		shell + `cmp /absent "$1/disk/a"`:       "missing: it needs /absent",
+	})
 }

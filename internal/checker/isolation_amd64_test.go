@@ -17,15 +17,16 @@ func TestOwnFilesAndSocketsBehaveAlikeInEachRun(t *testing.T) {
 
 func TestImportWithFallbackKeepsTheVerdict(t *testing.T) {
 	const tryImport = python + useImage + "try: import absent\nexcept ImportError: "
+	const judgeOutput = "\nexit(3 * bool(open(sys.argv[2]).read()))"
 	requireResults(t, map[string]string{
-		tryImport + "absent = str\nexit(3)":                           "status 3",
-		tryImport + "import sys as absent\nexit(3)":                   "status 3",
-		tryImport + "status = 3\nexit(status)":                        "missing: it needs the Python module absent",
-		tryImport + "absent = None\nif absent: absent.log()\nexit(3)": "status 3",
-		tryImport + "absent = None\nif not absent: exit(3)":           "missing: it needs the Python module absent",
-		tryImport + "absent = None\nif absent: exit(0)\nexit(3)":      "missing: it needs the Python module absent",
-		tryImport + "sys.exit(3)":                                     "missing: it needs the Python module absent",
-		tryImport + "import other as absent":                          "missing: it needs the Python module other",
+		tryImport + "absent = str" + judgeOutput:                                           "status 3",
+		tryImport + "print('no progress bar')" + judgeOutput:                               "status 3",
+		tryImport + "absent = None\nabsent.sum([3]) if absent else sum([3])" + judgeOutput: "status 3",
+		tryImport + "status = 3\nexit(status)":                                             "missing: it needs the Python module absent",
+		tryImport + "absent = None\nif not absent: exit(3)":                                "missing: it needs the Python module absent",
+		tryImport + "absent = None\nif absent: exit(0)\nexit(3)":                           "missing: it needs the Python module absent",
+		tryImport + "sys.exit(3)":                                                          "missing: it needs the Python module absent",
+		tryImport + "import other as absent":                                               "missing: it needs the Python module other",
 	})
 }
 

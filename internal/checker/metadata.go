@@ -11,7 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 )
 
-// Every stat returns times and a block count, and nearly every checker ignores them. No system call shows whether it does, so
+// Every stat returns times, and nearly every checker ignores them. No system call shows whether it does, so
 // the checker runs again with other values. See journal/checker-observations.md.
 
 // maxNamedFileCount limits the files that an error names.
@@ -21,9 +21,6 @@ const maxNamedFileCount = 4
 // files that happens only if the checker is known to use times, or reversing them changes which files it opens. Otherwise only the
 // files that can be damaged are tried.
 const maxAlwaysNewestCount = 16
-
-// maxEveryBlockCountPages is the number of pages up to which a file has each possible block count in one run.
-const maxEveryBlockCountPages = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
@@ -41,8 +38,8 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	if v.first, err = v.runChecker(request); err != nil {
 		return err
 	}
-	if v.first.UsesBlocks && len(v.first.OtherBlocks) > 0 {
-		request.Blocks = observer.ExactBlocks
+	if v.first.UsesBlocks && !request.HasExactBlocks {
+		request.HasExactBlocks = true
 		return v.varyMetadata(request)
 	}
 	v.accesses = v.first.Accesses
@@ -60,9 +57,6 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 		switch {
 		case err != nil:
 			return err
-		case variant.Blocks != request.Blocks && other.Status != v.first.Status:
-			request.Blocks = observer.ExactBlocks
-			return v.varyMetadata(request)
 		case !v.hasFirstVerdict(other):
 			return newTimeError(timedPaths)
 		case variant.ReversesTimes && !slices.Equal(other.OpenedPaths, v.first.OpenedPaths):
@@ -85,18 +79,8 @@ func (v *metadataVariation) confirmWidenedFailure(request observer.Request) erro
 	return err
 }
 
-// listVariants returns the requests with other block counts than first, and those in which each of its files is the newest.
-// Each varies one of the two, so that neither can hide the other.
+// listVariants returns the request with the reverse order of times, and those in which each file of first is the newest.
 func listVariants(request observer.Request, first observer.Run) (variants []observer.Request) {
-	for _, mode := range first.OtherBlocks {
-		variants = append(variants, request)
-		variants[len(variants)-1].Blocks = mode
-	}
-	for count := int64(1); count < first.MaxPageCount-1 && first.MaxPageCount <= maxEveryBlockCountPages && first.Status == 0; count++ {
-		variant := request
-		variant.Blocks, variant.ExtraHoleCount = observer.OneHole, count
-		variants = append(variants, variant)
-	}
 	if len(first.TimedPaths) > 1 {
 		variants = append(variants, request)
 		variants[len(variants)-1].ReversesTimes = true
@@ -138,7 +122,7 @@ func (r *Runner) mayHideDamage(img *image.Image, output []byte, filePath string)
 	trial := newestTrial{filePath, hashFile(img, filePath), digest.HashBytes(output)}
 	if r.newestTrials == nil {
 		r.newestTrials = map[newestTrial]bool{}
-		r.finalFiles, _ = r.Reference.buildFinalState()
+		r.finalFiles, _ = r.Reference.buildState(true)
 	}
 	isTried := r.newestTrials[trial]
 	r.newestTrials[trial] = true

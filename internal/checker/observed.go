@@ -35,7 +35,7 @@ var siteScript []byte
 // StartForking returns a runner for many runs, each a fork of the checker where that is possible. It requires
 // observer.IsSupported, and builds images below scratchDirectory.
 func StartForking(ctx context.Context, launcher protocol.Launcher, program []byte, scratchDirectory string) (*Runner, error) {
-	request := observer.Request{AllowsFork: true, Blocks: observer.AllBlocks}
+	request := observer.Request{AllowsFork: true}
 	return startServer(ctx, launcher, program, filepath.Join(scratchDirectory, "image"), request)
 }
 

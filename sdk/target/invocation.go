@@ -83,7 +83,8 @@ func (c *connection) restoreInputs(files map[string][]byte, hasProgram bool) err
 	}
 	c.hasTrace, c.arguments, c.environment = true, arguments, environment
 	if len(arguments)+len(environment) == 0 && hasProgram || c.isResumed {
-		if err := invocation.VerifyLocalFiles(files[invocation.LocalFilesFile]); err != nil {
+		declaredPaths, err := invocation.VerifyLocalFiles(files[invocation.LocalFilesFile])
+		if invocation.DeclaredPaths.Store(&declaredPaths); err != nil {
 			return protocol.MarkTransient(err) // Another worker may have the files.
 		}
 		return nil

@@ -96,7 +96,8 @@ func (p Program) buildTasks(t trace.Indexed, contract string) (task.Program, err
 			return nil
 		}
 		context.SetSource(source)
-		return describeError(p.Restart(stripefs.NewLocalClient(context)), source)
+		err := target.CallWithDeclaredFiles(func() error { return p.Restart(stripefs.NewLocalClient(context)) })
+		return describeError(err, source)
 	}
 	// The last phase of the oracle creates files, which the program must not see.
 	phase := task.Phase{Name: "application-restart", Layer: task.Application, Keys: []string{""}, Run: runRestart}

@@ -8,12 +8,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 // LocalFilesFile is the key in trace.Workload.Files of the result of DescribeLocalFiles.
 const LocalFilesFile = ".crashcut-local-files"
+
+// DeclaredPaths holds the result of VerifyLocalFiles for the trace that this process serves.
+var DeclaredPaths atomic.Pointer[[]string]
 
 // localFile is a path that a program may read. The Hash of a directory is zero in the traces of earlier releases.
 type localFile struct {
@@ -65,18 +69,19 @@ func DescribeLocalFiles(absolutePaths []string) (_ []byte, err error) {
 	return json.Marshal(files)
 }
 
-// VerifyLocalFiles returns an error if a path of description, which may be empty, is missing or has changed.
-func VerifyLocalFiles(description []byte) error {
+// VerifyLocalFiles returns the paths of description, which may be empty, or an error if one is missing or has changed.
+func VerifyLocalFiles(description []byte) (paths []string, _ error) {
 	var files []localFile
 	if err := json.Unmarshal(description, &files); len(description) > 0 && err != nil {
-		return err
+		return nil, err
 	}
 	for _, expected := range files {
 		actual, err := describeLocalFile(expected.Path)
 		if err != nil || actual != expected && !expected.Hash.IsZero() {
-			return fmt.Errorf("%q is hidden or has changed since the recording; pass it as --sandbox-read to check, replay or the workers, "+
+			return nil, fmt.Errorf("%q is hidden or has changed since the recording; pass it as --sandbox-read to check, replay or the workers, "+
 				"or record again", expected.Path)
 		}
+		paths = append(paths, expected.Path)
 	}
-	return nil
+	return paths, nil
 }

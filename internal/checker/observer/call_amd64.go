@@ -99,9 +99,6 @@ func (c *call) addRead(target *input, offset, length uint64) {
 		c.addAccess(target, image.Access{Kind: image.StatusAccess})
 	}
 	const limit = image.WholeLength
-	if offset <= uint64(target.readLength) {
-		target.readLength = max(target.readLength, int64(min(offset+min(length, limit), limit)))
-	}
 	c.addAccess(target, image.Access{Kind: image.ContentAccess, Offset: int64(min(offset, limit)), Length: int64(min(length, limit))})
 }
 

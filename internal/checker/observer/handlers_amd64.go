@@ -198,7 +198,8 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		descriptor = int32(c.getArgument(descriptorIndex))
 	}
 	c.asksForFork = filePath == ForkPointPath && c.taskID == c.rootID
-	if filePath == UsedBlocksPath || filePath == UsedTimesPath {
+	c.owner.reportsFieldUses = c.owner.reportsFieldUses || filePath == FieldReportsPath
+	if filePath == FieldReportsPath || filePath == UsedBlocksPath || filePath == UsedTimesPath {
 		c.usesBlocks, c.usesTimes = c.usesBlocks || c.isTouched && filePath == UsedBlocksPath, c.usesTimes || c.isTouched && filePath == UsedTimesPath
 		return
 	}
@@ -210,7 +211,7 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		c.recordLookup(file, use)
 	}
 	if module, isSearched := strings.CutPrefix(filePath, SearchedModulePrefix); isSearched {
-		c.searchedModules = append(slices.Clip(c.searchedModules), module)
+		c.searchedModules = append(slices.Clip(c.searchedModules), "the Python module "+module)
 	}
 	c.useFile(file, use)
 }

@@ -26,9 +26,9 @@ type input struct {
 	isWritable                       bool
 	isPinned, isOpened, isStatusRead bool
 
-	// time and size are those at the start of the run. The checker has read the first readLength bytes.
-	time             unix.Timespec
-	size, readLength int64
+	// time and size are those at the start of the run.
+	time unix.Timespec
+	size int64
 	// dataPageCount is the number of pages that are not all zeros. It is valid if isScanned.
 	dataPageCount                          int64
 	isScanned, isPunched, hasInexactBlocks bool
@@ -100,6 +100,8 @@ func (i *inputs) releaseInodes() {
 type process struct {
 	steps      []step
 	hasThreads bool
+	// reportsFieldUses is whether its program has looked up FieldReportsPath.
+	reportsFieldUses bool
 	// isInterrupted is whether the reader of its output has left, so that timing decided how far it read.
 	isInterrupted bool
 	// attemptedProgram is the name in its last execve, until one succeeds.
@@ -119,7 +121,7 @@ type step struct {
 }
 
 func (p *process) addChild() *process {
-	child := &process{lastMissingName: p.lastMissingName, ownCPULimit: p.ownCPULimit}
+	child := &process{lastMissingName: p.lastMissingName, ownCPULimit: p.ownCPULimit, reportsFieldUses: p.reportsFieldUses}
 	p.steps = append(p.steps, step{child: child})
 	return child
 }
@@ -151,8 +153,6 @@ func (i *inputs) listAccesses(root *process) []image.Access {
 	}
 	return RemoveRepeatedAccesses(root.appendAccesses(nil))
 }
-
-// listOpenedPaths returns Run.OpenedPaths.
 
 // listOpenedPaths returns Run.OpenedPaths.
 func (i *inputs) listOpenedPaths() (paths []string) {

@@ -25,7 +25,7 @@ type machineEvidence struct {
 	// lastSearch is what the checker has searched in vain, unless it has found a file or used an input since. Libraries
 	// search for optional programs, so it counts only if the checker then fails.
 	lastSearch string
-	// searchedModules is Run.SearchedModules.
+	// searchedModules is a part of Run.FailedSearches.
 	searchedModules []string
 	// previousMissingName is the last name of the latest missing path.
 	previousMissingName string
@@ -42,12 +42,14 @@ func (m *machineEvidence) describeMachine(result *Run, createdPaths pathSet) {
 		}
 		result.MissingPaths = append(result.MissingPaths, m.missingPaths[missingPath])
 		if slices.Contains(m.missingArguments, missingPath) {
-			m.addMissingSoftware(missingPath)
+			result.FailedSearches = append(result.FailedSearches, missingPath)
 		}
 	}
-	result.MissingSoftware, result.SearchedModules, result.ResourceError = m.missingSoftware, m.searchedModules, uintptr(m.resourceError)
-	if result.Status != 0 {
-		result.MissingSoftware = cmp.Or(m.missingSoftware, m.lastSearch)
+	result.MissingSoftware, result.ResourceError = m.missingSoftware, uintptr(m.resourceError)
+	result.MissingArgumentCount = len(result.FailedSearches)
+	result.FailedSearches = append(result.FailedSearches, m.searchedModules...)
+	if m.lastSearch != "" {
+		result.FailedSearches = append(result.FailedSearches, m.lastSearch)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"maps"
-	"os"
 	"path"
 	"slices"
 	"time"
@@ -60,23 +59,6 @@ func (i *inputs) listTimedPaths() []string {
 	return slices.Sorted(maps.Keys(paths))
 }
 
-// listOtherBlocks returns Run.OtherBlocks and Run.MaxPageCount.
-func (e *execution) listOtherBlocks() (modes []BlockMode, maxPageCount int64) {
-	differs := map[BlockMode]bool{}
-	for _, target := range e.byInode {
-		if !target.hasInexactBlocks {
-			continue
-		}
-		e.scanPages(resolution{absolutePath: e.imageDirectory + target.path, target: target}, nil)
-		if mayHaveHoles := e.isModified || target.dataPageCount != countPages(target.size); mayHaveHoles || target.readLength < target.size {
-			maxPageCount = max(maxPageCount, countPages(target.size))
-			differs[NoBlocks], differs[OneHole] = true, maxPageCount > 1
-			differs[SampledBlocks] = differs[SampledBlocks] || mayHaveHoles
-		}
-	}
-	return slices.DeleteFunc([]BlockMode{NoBlocks, OneHole, SampledBlocks}, func(mode BlockMode) bool { return !differs[mode] }), maxPageCount
-}
-
 func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
 
 // handleStatus returns the handler of a call that resolve interprets, and that fills the buffer in argument bufferIndex.
@@ -87,9 +69,6 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 		}
 		c.file.target.isStatusRead = true
 		if mask := c.getArgument(3); c.registers.Orig_rax == unix.SYS_STATX && mask&unix.STATX_UID == 0 { // Otherwise it asks for all fields.
-			program, _ := os.Readlink(ptrace.GetTaskDirectory(c.taskID) + "/exe") // The task may have been killed.
-			// The output of "ls -s" is usually just a log.
-			c.usesBlocks = c.usesBlocks || mask&unix.STATX_BLOCKS != 0 && path.Base(program) != "ls"
 			c.usesTimes = c.usesTimes || mask&(unix.STATX_ATIME|unix.STATX_MTIME|unix.STATX_CTIME|unix.STATX_BTIME) != 0
 		}
 		c.handleReturn = func(registers *unix.PtraceRegs) error {
@@ -97,6 +76,9 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 			case registers.Rax != 0:
 				return nil
 			case c.registers.Orig_rax == unix.SYS_STATX:
+				if c.getArgument(3)&unix.STATX_BLOCKS != 0 {
+					defer c.watchBlockCount(address + uint64(unsafe.Offsetof(unix.Statx_t{}.Blocks)))
+				}
 				return editMemory(c, address, func(status *unix.Statx_t) {
 					size, blockCount := c.getAllocation(uint32(status.Mode), int64(status.Size))
 					status.Size, status.Blocks, status.Ctime, status.Btime = uint64(size), uint64(blockCount), status.Mtime, status.Mtime
@@ -105,6 +87,7 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 					}
 				})
 			default:
+				defer c.watchBlockCount(address + uint64(unsafe.Offsetof(unix.Stat_t{}.Blocks)))
 				return editMemory(c, address, func(status *unix.Stat_t) {
 					status.Size, status.Blocks = c.getAllocation(status.Mode, status.Size)
 					status.Ctim = status.Mtim
@@ -133,16 +116,11 @@ func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int6
 		return trace.PageSize, blocksPerPage
 	case mode&unix.S_IFMT != unix.S_IFREG || realSize == 0:
 		return realSize, 0
-	case c.request.Blocks == NoBlocks:
-		return realSize, 0
-	case c.request.Blocks == AllBlocks:
+	case !c.request.HasExactBlocks:
 		target.hasInexactBlocks = true
 		return realSize, countPages(realSize) * blocksPerPage
-	case c.request.Blocks == OneHole:
-		return realSize, max(countPages(realSize)-1-c.request.ExtraHoleCount, 0) * blocksPerPage
-	case c.request.Blocks == ExactBlocks:
-		c.addRead(target, 0, image.WholeLength)
 	}
+	c.addRead(target, 0, image.WholeLength)
 	c.scanPages(c.file, nil)
 	holeCount := countPages(target.size) - target.dataPageCount
 	return realSize, max(countPages(realSize)-holeCount, 0) * blocksPerPage

@@ -24,6 +24,8 @@ const (
 	MissingModulePrefix = "/crashcut/missing-module/"
 	// SearchedModulePrefix is its counterpart for any import of the checker that fails, which may be optional.
 	SearchedModulePrefix = "/crashcut/searched-module/"
+	// FieldReportsPath is looked up by a process that will report its uses of a status with the next two paths.
+	FieldReportsPath = "/crashcut/field-reports"
 	// UsedBlocksPath is looked up when a Python checker uses the block count of a status.
 	UsedBlocksPath = "/crashcut/used-blocks"
 	// UsedTimesPath is its counterpart for the times.
@@ -40,29 +42,13 @@ func ListArguments(checkerPath, imageDirectory, outputPath, logPath, workDirecto
 	return []string{observerArgument, checkerPath, imageDirectory, outputPath, logPath, workDirectory}
 }
 
-// BlockMode selects the st_blocks of the files of an image.
-type BlockMode uint8
-
-// The block modes.
-const (
-	// ExactBlocks counts the pages that are not all zeros, so the status of a file reveals its content.
-	ExactBlocks BlockMode = iota
-	// AllBlocks counts every page up to the size.
-	AllBlocks
-	NoBlocks
-	// OneHole counts one page less than AllBlocks, and Request.ExtraHoleCount fewer still.
-	OneHole
-	// SampledBlocks gives the counts of ExactBlocks, but is no access to the content.
-	SampledBlocks
-)
-
 // Request selects the conditions of one run.
 type Request struct {
 	// AllowsFork lets the run be a fork of an earlier one. It must be equal in all requests to one observer.
 	AllowsFork bool
-	Blocks     BlockMode
-	// ExtraHoleCount is 0 unless Blocks is OneHole.
-	ExtraHoleCount int64
+	// With HasExactBlocks, st_blocks counts the pages that are not all zeros, so the status of a file reveals its content.
+	// Otherwise it counts every page up to the size.
+	HasExactBlocks bool
 	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
 	ReversesTimes bool
 	// NewestPath, unless empty, names a file that is newer than all others. Those after it in the order are then the oldest.
@@ -99,12 +85,10 @@ type Run struct {
 	TimedPaths []string
 	// OpenedPaths are the sorted paths of the inodes that the checker has opened.
 	OpenedPaths []string
-	// OtherBlocks holds the modes that would give other block counts, if the checker has received one that Accesses do not determine.
-	OtherBlocks []BlockMode
-	// MaxPageCount is the number of pages of the largest file that OtherBlocks is for.
-	MaxPageCount int64
-	// UsesBlocks and UsesTimes are set if the checker is known to use those fields of a status. It may do so without them.
-	UsesBlocks, UsesTimes bool
+	// UsesBlocks is whether the checker may have used a block count that Request.HasExactBlocks would have made exact.
+	UsesBlocks bool
+	// UsesTimes is set if the checker is known to use the times of a status. It may do so without it.
+	UsesTimes bool
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.
 	HasWidenedReads bool
 	isAbandoned     bool
@@ -112,10 +96,12 @@ type Run struct {
 	// LocalFiles has an item of report.CheckerFiles for each file that no earlier run of the observer has looked up.
 	LocalFiles   []string
 	MissingPaths []MissingPath
-	// MissingSoftware, unless empty, names a program, library, module or file that the checker needed and did not find.
+	// MissingSoftware, unless empty, names a program, library or module that a process has tried to run in vain.
 	MissingSoftware string
-	// SearchedModules are the Python modules that the checker has imported in vain, without a substitute.
-	SearchedModules []string
+	// FailedSearches names what else the checker has not found on the machine, and may not need.
+	FailedSearches []string
+	// MissingArgumentCount is the number of leading FailedSearches that are paths on the command line of a process.
+	MissingArgumentCount int
 	// ResourceError, unless zero, is the errno of a call that failed for lack of space, processes or open files.
 	ResourceError uintptr
 	// MachineFault, unless empty, describes a signal from outside, an I/O error or a short write in any process of the checker.

@@ -44,7 +44,7 @@ func startObserver(t *testing.T, directory, script string) func(Request) (run Ru
 
 func TestAccessesAreExact(t *testing.T) {
 	const script = "test -r absent; dd if=a bs=2 skip=3 count=1 status=none; exit 5"
-	run, output := startObserver(t, t.TempDir(), script)(Request{Blocks: AllBlocks})
+	run, output := startObserver(t, t.TempDir(), script)(Request{})
 	actual := slices.DeleteFunc(run.Accesses, func(access image.Access) bool { return access.Kind == image.StatusAccess })
 	expected := []image.Access{
 		{Kind: image.LookupAccess, Path: "/d"}, {Kind: image.LookupAccess, Path: "/d/absent"}, {Kind: image.LookupAccess, Path: "/d/a"},
@@ -58,9 +58,9 @@ func TestAccessesAreExact(t *testing.T) {
 func TestRequestSetsTheMetadata(t *testing.T) {
 	runChecker := startObserver(t, t.TempDir(), "ls -t; ls -tc; stat -c %b zeros; stat -c %s .")
 	for request, expected := range map[Request]string{
-		{}:                                       "zeros b a zeros b a 8 4096",
-		{Blocks: AllBlocks, ReversesTimes: true}: "a b zeros a b zeros 24 4096",
-		{Blocks: NoBlocks, NewestPath: "/d/b"}:   "b a zeros b a zeros 0 4096",
+		{HasExactBlocks: true}: "zeros b a zeros b a 8 4096",
+		{ReversesTimes: true}:  "a b zeros a b zeros 24 4096",
+		{NewestPath: "/d/b"}:   "b a zeros b a zeros 24 4096",
 	} {
 		run, output := runChecker(request)
 		if output != expected || !slices.Equal(run.TimedPaths, []string{"/d/a", "/d/b", "/d/zeros"}) {
@@ -69,10 +69,12 @@ func TestRequestSetsTheMetadata(t *testing.T) {
 	}
 }
 
-func TestBlocksAreExactForAFullyReadFileWithoutHoles(t *testing.T) {
-	for script, expected := range map[string]bool{"test -s a": true, "test -s a; cksum a": false, "test -s zeros; cksum zeros": true} {
-		if run, _ := startObserver(t, t.TempDir(), script)(Request{Blocks: AllBlocks}); (len(run.OtherBlocks) > 0) != expected {
-			t.Errorf("%s: OtherBlocks is %v", script, run.OtherBlocks)
+func TestLoadOfABlockCountIsSeenInAnyProgram(t *testing.T) {
+	for script, expected := range map[string]bool{
+		"test -s a; cksum zeros; ls -s": false, "du a": true, "ls -s | cat": true, "find . -printf %b": true,
+	} {
+		if run, _ := startObserver(t, t.TempDir(), script)(Request{}); run.UsesBlocks != expected {
+			t.Errorf("%s: UsesBlocks is %v", script, run.UsesBlocks)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"regexp"
 	"slices"
 	"syscall"
@@ -100,8 +101,8 @@ type template struct {
 	output []byte
 	// createdPaths are the files that it had created when it asked to be forked.
 	createdPaths pathSet
-	// ownCPULimit and searchedModules are those of the suspended process.
-	ownCPULimit     *unix.Rlimit
+	// process and searchedModules are its history.
+	process
 	searchedModules []string
 }
 
@@ -134,7 +135,7 @@ func (t *tracer) startLauncher(argument string, command []string, log *os.File) 
 	launcher := &template{}
 	launcher.pid, err = syscall.ForkExec(ProgramPath, append([]string{ProgramPath, argument}, command...), &syscall.ProcAttr{
 		Env: os.Environ(), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
-		Sys: &syscall.SysProcAttr{Ptrace: true},
+		Sys: &syscall.SysProcAttr{Ptrace: true, Setpgid: true},
 	})
 	if err != nil {
 		return nil, err
@@ -189,6 +190,7 @@ func getCloneError(id int) error {
 
 // launchChecker is the body of the launcher.
 func launchChecker(command []string, widensReads bool) error {
+	signal.Notify(make(chan os.Signal, 1)) // The checker may signal its process group. Its execve resets the handlers.
 	arguments, argumentsErr := syscall.SlicePtrFromStrings(command)
 	environment, environmentErr := syscall.SlicePtrFromStrings(os.Environ())
 	message := []byte("the checker or its interpreter cannot be executed\n")

@@ -135,6 +135,8 @@ type execution struct {
 	hasSideEffect, asksForFork, mustRepeat bool
 	// usesBlocks and usesTimes are those of Run.
 	usesBlocks, usesTimes bool
+	// watchpoints is indexed by the ID of a task.
+	watchpoints map[int]watchpoints
 	// unfinishedCalls holds the call that each task is making, if its result is needed.
 	unfinishedCalls map[int]*call
 	// createdPaths are removed after the run.
@@ -148,6 +150,7 @@ func (s *server) runChecker(request Request) (Run, error) {
 	e := &execution{
 		server: s, request: request, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{},
 		machineEvidence: machineEvidence{missingPaths: map[string]MissingPath{}}, unfinishedCalls: map[int]*call{}, createdPaths: pathSet{},
+		watchpoints: map[int]watchpoints{},
 	}
 	var err error
 	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath, request); err != nil {
@@ -203,7 +206,6 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(),
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
 	}
-	result.OtherBlocks, result.MaxPageCount = e.listOtherBlocks()
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
 	e.describeMachine(&result, e.createdPaths)
@@ -239,7 +241,7 @@ func (e *execution) forkRoot() (err error) {
 		return fmt.Errorf("fork the checker: %s", err.Error()) // ESRCH is fatal here, so it is not wrapped.
 	}
 	e.tasks = map[int]*process{e.rootID: e.root}
-	e.root.ownCPULimit, e.searchedModules = source.ownCPULimit, source.searchedModules
+	e.root.ownCPULimit, e.root.reportsFieldUses, e.searchedModules = source.ownCPULimit, source.reportsFieldUses, source.searchedModules
 	return nil
 }
 
@@ -260,7 +262,8 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 		return e.handleCall(stop.TaskID, owner)
 	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK, unix.PTRACE_EVENT_CLONE, unix.PTRACE_EVENT_EXEC:
 		if event == unix.PTRACE_EVENT_EXEC {
-			owner.attemptedProgram, owner.lastMissingName = "", ""
+			owner.attemptedProgram, owner.lastMissingName, owner.reportsFieldUses = "", "", false
+			delete(e.watchpoints, stop.TaskID)
 		}
 		otherID, err := unix.PtraceGetEventMsg(stop.TaskID)
 		if err == nil && event != unix.PTRACE_EVENT_EXEC {
@@ -269,6 +272,9 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 			delete(e.tasks, int(otherID)) // A thread that calls execve takes the ID of its group's leader.
 		}
 		return errors.Join(err, ptrace.ContinueTask(stop.TaskID, 0))
+	}
+	if stop.Status.StopSignal() == unix.SIGTRAP && e.handleTrap(stop.TaskID) {
+		return ptrace.ContinueTask(stop.TaskID, 0)
 	}
 	if stop.Status.StopSignal() == unix.SIGPIPE {
 		owner.isInterrupted = true
@@ -295,6 +301,9 @@ func (e *execution) addTask(creatorID, id int) error {
 		}
 	}
 	delete(e.earlyTasks, id)
+	if points, isWatched := e.watchpoints[creatorID]; isWatched {
+		e.setWatchpoints(id, points)
+	}
 	return ptrace.ContinueTask(id, 0)
 }
 
@@ -314,7 +323,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		if err != nil {
 			return err
 		}
-		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, ownCPULimit: e.root.ownCPULimit}
+		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, process: *e.root}
 		e.warmed.searchedModules, e.root, e.createdPaths = e.searchedModules, &process{}, pathSet{}
 		return e.forkRoot()
 	}

@@ -67,7 +67,7 @@ func Replay(
 		verdict, files, err = checker.ReplayOnTarget(client, graph, fileview.NewSectorTable(graph.Trace), request)
 		if files != nil {
 			reference := checker.Reference{Graph: graph, BuildFiles: func(pair persistence.Set) *image.Image {
-				// After an error, each missing module counts as required.
+				// After an error, the search that has found the witness decides.
 				_, files, _ := checker.ReplayOnTarget(client, graph, fileview.NewSectorTable(graph.Trace), protocol.ReplayRequest{Set: pair})
 				return files
 			}}

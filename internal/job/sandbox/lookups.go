@@ -35,15 +35,10 @@ func WatchLookups(runCommand func() error, visitPath func(path string)) error {
 	listeners, result := make(chan int, 1), make(chan error, 1)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
-		filter, err := buildFilter([]uint32{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT}, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF,
-			unix.SECCOMP_RET_ALLOW)
-		var listener int
-		if err == nil {
-			listener, err = addFilter(filter, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
-		}
+		listener, err := installListener(0)
 		if err != nil {
 			close(listeners)
-			result <- fmt.Errorf("install a seccomp listener: %w", err)
+			result <- err
 			return
 		}
 		listeners <- listener
@@ -56,6 +51,31 @@ func WatchLookups(runCommand func() error, visitPath func(path string)) error {
 		}
 	}
 	return <-result
+}
+
+// WatchOwnLookups is WatchLookups for the rest of this process. visitPath must not call openat or fstatat. It needs Linux 5.7.
+func WatchOwnLookups(visitPath func(path string)) error {
+	runtime.LockOSThread() // PR_SET_NO_NEW_PRIVS applies to one thread.
+	defer runtime.UnlockOSThread()
+	listener, err := installListener(unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
+	go func() {
+		for err == nil {
+			serveNotification(listener, visitPath)
+		}
+	}()
+	return err
+}
+
+func installListener(flags uintptr) (listener int, err error) {
+	numbers := []uint32{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT}
+	filter, err := buildFilter(numbers, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ALLOW)
+	if err == nil {
+		listener, err = addFilter(filter, flags|unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("install a seccomp listener: %w", err)
+	}
+	return listener, nil
 }
 
 // serveNotification does nothing after a short timeout, or if a signal interrupts it or the notifying call.

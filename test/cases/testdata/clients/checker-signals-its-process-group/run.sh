@@ -1,6 +1,5 @@
 #!/bin/bash
 # A correct checker that ends its background jobs with "kill 0" must pass.
-# known-bug
 # requires: setsid
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A checker that follows a damaged "latest" file must give a finding, not an error about missing software. Status 1: the bug shows.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2

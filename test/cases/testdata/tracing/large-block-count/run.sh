@@ -1,6 +1,5 @@
 #!/bin/bash
 # A checker that rejects one particular st_blocks of a file over 64 KiB must get its finding.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && truncate -s 80K data/file

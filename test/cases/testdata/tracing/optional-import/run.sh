@@ -1,7 +1,6 @@
 #!/bin/bash
 # An optional import must not remove the verdict of a program whose uncrashed run is damaged too.
 # requires: python3
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 python3 -c 'import sys; print("#!" + sys.executable)' >check.py || exit 2
