@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,9 @@ const maxNamedFileCount = 4
 // files that happens only if the checker is known to use times, or reversing them changes which files it opens. Otherwise only the
 // files that can be damaged are tried.
 const maxAlwaysNewestCount = 16
+
+// maxHoleVariantCount bounds the runs with other block counts.
+const maxHoleVariantCount = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
@@ -79,8 +83,16 @@ func (v *metadataVariation) confirmWidenedFailure(request observer.Request) erro
 	return err
 }
 
-// listVariants returns the request with the reverse order of times, and those in which each file of first is the newest.
+// listVariants returns the requests with other block counts and times than first. Each varies one of the two.
 func listVariants(request observer.Request, first observer.Run) (variants []observer.Request) {
+	variantCount := min(first.UnwatchedPageCount, maxHoleVariantCount)
+	if variantCount < first.UnwatchedPageCount || first.Status != 0 {
+		variantCount = min(variantCount, 2)
+	}
+	for index := range variantCount {
+		variants = append(variants, request)
+		variants[index].HoleCount = cmp.Or(index, first.UnwatchedPageCount)
+	}
 	if len(first.TimedPaths) > 1 {
 		variants = append(variants, request)
 		variants[len(variants)-1].ReversesTimes = true

@@ -118,7 +118,7 @@ func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int6
 		return realSize, 0
 	case !c.request.HasExactBlocks:
 		target.hasInexactBlocks = true
-		return realSize, countPages(realSize) * blocksPerPage
+		return realSize, max(countPages(realSize)-c.request.HoleCount, 0) * blocksPerPage
 	}
 	c.addRead(target, 0, image.WholeLength)
 	c.scanPages(c.file, nil)

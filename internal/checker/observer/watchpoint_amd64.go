@@ -58,10 +58,10 @@ func (e *execution) setWatchpoints(taskID int, points watchpoints) {
 		}
 	}
 	err = errors.Join(err, setDebugRegister(taskID, controlRegister, control))
-	e.watchpoints[taskID], e.usesBlocks = points, e.usesBlocks || err != nil && !errors.Is(err, unix.ESRCH)
+	e.watchpoints[taskID], e.hasUnwatchedCount = points, e.hasUnwatchedCount || err != nil && !errors.Is(err, unix.ESRCH)
 }
 
-// watchBlockCount follows the count that c has returned at address. It counts as used if that is not possible.
+// watchBlockCount follows the count that c has returned at address.
 func (c *call) watchBlockCount(address uint64) {
 	if c.request.HasExactBlocks || c.usesBlocks || c.owner.reportsFieldUses || !c.file.target.hasInexactBlocks || c.isLoggedListing() {
 		return
@@ -70,10 +70,12 @@ func (c *call) watchBlockCount(address uint64) {
 	index := slices.IndexFunc(points[:], func(point watchpoint) bool {
 		return point.address == address || c.registers.Rsp-redZoneLength-point.address < maxStackLength || !point.isIntact(c.taskID)
 	})
-	if c.usesBlocks = index < 0 || c.owner.hasThreads; !c.usesBlocks {
-		points[index] = watchpoint{address, c.readMemory(address, int(unsafe.Sizeof(unix.Stat_t{}.Blocks)))}
-		c.setWatchpoints(c.taskID, points)
+	c.maxPageCount = max(c.maxPageCount, countPages(c.file.target.size))
+	if index < 0 || c.owner.hasThreads {
+		c.hasUnwatchedCount = true
 	}
+	points[max(index, 0)] = watchpoint{address, c.readMemory(address, int(unsafe.Sizeof(unix.Stat_t{}.Blocks)))}
+	c.setWatchpoints(c.taskID, points)
 }
 
 // isLoggedListing reports whether the task is an ls that prints to the log, where no count affects the verdict.

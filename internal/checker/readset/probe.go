@@ -23,13 +23,17 @@ type Probe struct {
 	_                  struct{} `cbor:",toarray"`
 	Earlier, Later     int32
 	FirstLost, EndLost persistence.Node
+	// LosesAll replaces those nodes by all that are not yet durable.
+	LosesAll bool
 }
 
 func (p *Probe) buildPair(g *persistence.Graph) persistence.Set {
 	cut, lost := g.NewSet(), g.NewSet()
 	cut.Add(g.GetEventNode(p.Earlier))
 	cut.Add(g.GetEventNode(p.Later))
-	g.CloseDownward(cut)
+	if g.CloseDownward(cut); p.LosesAll {
+		return cut
+	}
 	for node := range persistence.Node(g.GetNodeCount()) {
 		if p.FirstLost <= node && node < p.EndLost || !g.IsPersist(node) && !cut.Contains(node) {
 			lost.Add(node)
@@ -106,11 +110,11 @@ func listRepresentatives(kinds []callKind) (first, last []int) {
 	return first[:count], last[:count]
 }
 
-// listLosses returns the ranges of an event's nodes that probes lose: none, all, and then single ones at both ends.
+// listLosses returns the ranges of an event's nodes that probes lose: none, the first, all, and other single ones at both ends.
 func listLosses(g *persistence.Graph, event int32) [][2]persistence.Node {
 	first, end := g.GetPersistNodes(event)
-	losses := [][2]persistence.Node{{}, {first, end}}
-	for _, node := range []persistence.Node{first, end - 1, end - 2, first + 1} {
+	losses := [][2]persistence.Node{{}, {first, min(first+1, end)}, {first, end}}
+	for _, node := range []persistence.Node{end - 1, end - 2, first + 1} {
 		if first <= node && node < end {
 			losses = append(losses, [2]persistence.Node{node, node + 1})
 		}
@@ -139,6 +143,9 @@ func listProbes(g *persistence.Graph) []Probe {
 	first, last := listRepresentatives(kinds)
 	for position, index := range slices.Concat(first, last) {
 		baseRank := position / len(first) * neighborCount / 2
+		if kinds[index].op == trace.Mark {
+			ranked = append(ranked, rankedProbe{Probe{Earlier: events[index], Later: events[index], LosesAll: true}, baseRank + 1})
+		}
 		addProbes(events[index], events[index], baseRank)
 		for _, direction := range []int{-1, 1} {
 			isSeen := map[callKind]bool{}

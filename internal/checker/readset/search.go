@@ -115,15 +115,24 @@ func getBudgets(options job.Options) (complete, sample int64) {
 // AddRuns adds the results of the leading requests of s.Round.
 func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...), s.Round[len(runs):] }
 
-// HasEarlyFailure reports whether a round has ended, a run has failed, and many runs are left.
-func (s *Search) HasEarlyFailure() bool {
+// SelectEarlyFailures returns the part of s to publish before its end, and the number of damages in it. That is 0 unless
+// a round has ended and many runs are left. Of each damage it has the runs with the fewest losses, which shrink fastest.
+func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
 	const minOpenCount, minWidth = 32, 8
-	if len(s.Round) > 0 || !s.hasFailure() {
-		return false
-	}
 	s.indexRuns()
-	_, openCount := s.findOpenLevel()
-	return openCount >= minOpenCount || openCount > 0 && s.maxWidth >= minWidth
+	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || openCount < minOpenCount && s.maxWidth < minWidth {
+		return nil, 0
+	}
+	minLossCounts := map[string]int{}
+	for _, run := range s.Runs {
+		if count, exists := minLossCounts[run.Damage]; run.Damage != "" && (!exists || len(run.Out) < count) {
+			minLossCounts[run.Damage] = len(run.Out)
+		}
+	}
+	part = new(*s)
+	part.Runs = slices.DeleteFunc(slices.Clone(s.Runs), func(run Run) bool { return run.Damage != "" && len(run.Out) > minLossCounts[run.Damage] })
+	part.indexedCount = len(part.Runs)
+	return part, len(minLossCounts)
 }
 
 func (s *Search) hasFailure() bool {

@@ -56,8 +56,8 @@ type checkerState struct {
 	Files digest.Hash
 	// Replays holds the whole images of the explanation and the audit so far, by the hash of the request.
 	Replays map[digest.Hash]protocol.ReplayResult
-	// HasEarlyFindings is set by publishEarlyFindings.
-	HasEarlyFindings bool
+	// PublishedDamageCount is set by publishEarlyFindings.
+	PublishedDamageCount int
 }
 
 // checkerRuns selects the requests from First up to End in the round of a checkerState.
@@ -215,8 +215,8 @@ func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.
 // continueSearch runs small rounds itself, and leaves the first large one to other units.
 func (c *checkerUnit) continueSearch() (job.Result, error) {
 	for {
-		if !c.HasEarlyFindings && c.Search.HasEarlyFailure() {
-			return c.publishEarlyFindings()
+		if part, damageCount := c.Search.SelectEarlyFailures(); damageCount > c.PublishedDamageCount {
+			return c.publishEarlyFindings(part, damageCount)
 		}
 		if c.Search.PlanRound(c.graph, c.spec.Options); len(c.Search.Round) == 0 {
 			return c.explainSearch()
@@ -254,13 +254,13 @@ func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
 }
 
 // publishEarlyFindings reports the confirmed findings of the runs so far. explainSearch adds their states.
-func (c *checkerUnit) publishEarlyFindings() (job.Result, error) {
+func (c *checkerUnit) publishEarlyFindings(part *readset.Search, damageCount int) (job.Result, error) {
 	table := guard.NewTable(c.graph)
 	var explorations []explore.ExportedResult
 	for _, explored := range c.Shards {
 		explorations = append(explorations, explored.Exploration)
 	}
-	classes, err := explore.ImportShards(table, append(explorations, c.Search.GetClasses(table, c.spec.Options).Export(table))...)
+	classes, err := explore.ImportShards(table, append(explorations, part.GetClasses(table, c.spec.Options).Export(table))...)
 	if err != nil {
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
@@ -272,9 +272,12 @@ func (c *checkerUnit) publishEarlyFindings() (job.Result, error) {
 			return category.Finding == nil || category.Finding.Layer != string(task.Application)
 		}))
 	}
-	if c.HasEarlyFindings = err == nil; errors.Is(err, errUnitDeadline) {
+	switch {
+	case err == nil:
+		c.PublishedDamageCount = damageCount
+	case errors.Is(err, errUnitDeadline):
 		c.summary.Findings = nil
-	} else if err != nil {
+	default:
 		return job.Result{}, err
 	}
 	return c.storeState(0)

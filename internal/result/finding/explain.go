@@ -123,7 +123,12 @@ func (s *shrinker) persistNodes(nodes []persistence.Node) {
 	}
 	// The earlier half comes first, so that the loss nearest to the crash point remains.
 	s.persistNodes(nodes[:len(nodes)/2])
-	s.persistNodes(nodes[len(nodes)/2:])
+	later := nodes[len(nodes)/2:]
+	if s.graph.Trace.HasCheckerProgram() && len(later) > 2 { // Each dependent of a necessary loss would cost a run.
+		possible := removeNodes(s.graph, addNodes(s.graph, s.witness, later...), slices.DeleteFunc(slices.Clone(nodes[:len(nodes)/2]), s.witness.Contains)...)
+		later = slices.DeleteFunc(slices.Clone(later), func(node persistence.Node) bool { return !possible.Contains(node) })
+	}
+	s.persistNodes(later)
 }
 
 // listRootLostNodes returns the lost micro-operations that no other lost one is ordered before.
