@@ -64,6 +64,8 @@ type Runner struct {
 	HasWidenedReads, NeedsExactReads bool
 	// IgnoresAccesses is that of observer.Request.
 	IgnoresAccesses bool
+	// OmitsVariants leaves out the runs with other metadata, for a verdict that is confirmed later.
+	OmitsVariants bool
 	// Reference, unless it is zero, decides which failed searches are faults of the machine.
 	Reference Reference
 
@@ -168,6 +170,7 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	variation.mayHideDamage = func(path string) bool { return r.mayHideDamage(img, output, path) }
+	variation.omitsVariants = r.OmitsVariants
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
 	if err == nil {

@@ -31,6 +31,7 @@ type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
 	// mayHideDamage reports whether the file at a path must be the newest in one run, however many files there are.
 	mayHideDamage func(path string) bool
+	omitsVariants bool
 	// first is the run whose result counts.
 	first runResult
 	// accesses are those of all runs.
@@ -46,7 +47,9 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 		request.HasExactBlocks = true
 		return v.varyMetadata(request)
 	}
-	v.accesses = v.first.Accesses
+	if v.accesses = v.first.Accesses; v.omitsVariants {
+		return nil
+	}
 	timedPaths := v.first.TimedPaths
 	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount || v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {

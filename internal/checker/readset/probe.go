@@ -144,7 +144,7 @@ func listProbes(g *persistence.Graph) []Probe {
 	for position, index := range slices.Concat(first, last) {
 		baseRank := position / len(first) * neighborCount / 2
 		if kinds[index].op == trace.Mark {
-			ranked = append(ranked, rankedProbe{Probe{Earlier: events[index], Later: events[index], LosesAll: true}, baseRank + 1})
+			ranked = append(ranked, rankedProbe{Probe{Earlier: events[index], Later: events[index], LosesAll: true}, baseRank - 1})
 		}
 		addProbes(events[index], events[index], baseRank)
 		for _, direction := range []int{-1, 1} {

@@ -225,3 +225,25 @@ func TestListingsAreSorted(t *testing.T) {
 		t.Error(run.Damage)
 	}
 }
+
+// The checker reads a large unsynced record, and fails only if all three copies of a small one are lost.
+func TestTotalLossIsFoundFirstAndTheWidestReadIsNamed(t *testing.T) {
+	const length = 64 * trace.PageSize
+	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, {Op: trace.Truncate, Path: "/f", Offset: 5 * length}}
+	events := []trace.Event{{Op: trace.Write, Path: "/f", Data: bytes.Repeat([]byte("x"), length)}}
+	for index := range int64(3) {
+		events = append(events, trace.Event{Op: trace.Write, Path: "/f", Offset: (index + 1) * length, Data: []byte("copy")})
+	}
+	const program = "#!/bin/sh\ncd \"$1/server0\"; dd if=f of=/dev/null bs=256K count=1; test ! -s \"$2\" || grep -q copy f\n"
+	g := buildGraph(t, trace.DefaultModel, program, setup, append(events, trace.Event{Op: trace.Mark, Name: "saved"}))
+	search := runSearch(t, g, 20)
+	if _, damageCount := search.SelectEarlyFailures(); search.Runs[1].Damage == "" || damageCount != 1 {
+		t.Errorf("the second run is %+v, and %d damages are published; expected a failure and 1", search.Runs[1], damageCount)
+	}
+	runner := NewRunner(g, image.NewBuilder(g), job.Spec{Options: job.Options{DisableSharedTable: true}}, newEnvironment(t))
+	defer runner.Close()
+	const expected = "262144 bytes at offset 0 of /server0/f"
+	if actual := fmt.Sprint(runner.DescribeWidestRead(t.Context(), search)); !strings.Contains(actual, expected) {
+		t.Errorf("the coverage is %s, expected %q", actual, expected)
+	}
+}

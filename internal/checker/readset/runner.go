@@ -66,6 +66,7 @@ type Runner struct {
 	marks       []persistence.Node
 	class       *persistence.Class
 	checker     *checker.Runner
+	isShrinking bool
 	// learned holds the classes that JudgePair has found.
 	learned []Run
 }
@@ -109,6 +110,8 @@ func (r *Runner) JudgePair(ctx context.Context, s *Search, pair persistence.Set)
 			return runs[index].Damage, nil
 		}
 	}
+	r.isShrinking = true
+	defer func() { r.isShrinking = false }()
 	result, err := r.runChecker(ctx, r.source.Build(pair), checker.AppendOutput(nil, r.graph, r.marks, pair), false)
 	if err != nil {
 		return "", err
@@ -181,7 +184,7 @@ func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []by
 		r.checker.Reference = checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}
 	}
 	r.ReplayCount++
-	r.checker.IgnoresAccesses = ignoresAccesses
+	r.checker.IgnoresAccesses, r.checker.OmitsVariants = ignoresAccesses, r.isShrinking
 	result.Failure, err = r.checker.Run(files, output)
 	result.Accesses = r.checker.GetAccesses()
 	return result, err

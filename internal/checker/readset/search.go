@@ -27,6 +27,8 @@ const (
 	// minRoundLength is the number of runs that a round may have, however few there have been. Before the first failure,
 	// minEarlyRoundLength replaces it, because a finding waits for the end of its round.
 	minRoundLength, minEarlyRoundLength = 512, 8
+	// minLongWidth is the Search.maxWidth from which findings do not wait for the end of the search.
+	minLongWidth = 8
 	// noParent is the parent of the first region and of probes.
 	noParent = -1
 )
@@ -118,9 +120,9 @@ func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...)
 // SelectEarlyFailures returns the part of s to publish before its end, and the number of damages in it. That is 0 unless
 // a round has ended and many runs are left. Of each damage it has the runs with the fewest losses, which shrink fastest.
 func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
-	const minOpenCount, minWidth = 32, 8
+	const minOpenCount = 32
 	s.indexRuns()
-	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || openCount < minOpenCount && s.maxWidth < minWidth {
+	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || openCount < minOpenCount && s.maxWidth < minLongWidth {
 		return nil, 0
 	}
 	minLossCounts := map[string]int{}
@@ -160,9 +162,11 @@ func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {
 		roundLength = max(minEarlyRoundLength, len(s.Runs))
 	}
 	// Each open region needs a run, and w independent nodes usually make 2^w classes.
-	if s.ProbeCount > 0 || s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
+	if s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
 		budget = sample / 2
 		s.takeProbes(g, min(roundLength, int((budget-s.probeCost)/meanCost)))
+	} else if s.ProbeCount == 0 && s.maxWidth >= minLongWidth {
+		s.takeProbes(g, minEarlyRoundLength)
 	}
 	if len(s.Round) == 0 && s.regionCost < budget {
 		limit := min(roundLength, int((budget-s.regionCost+meanCost-1)/meanCost))
@@ -229,7 +233,11 @@ func (s *Search) GetClasses(table *guard.Table, options job.Options) explore.Res
 	s.indexRuns()
 	var result explore.Result
 	classes := make([]guard.Guard, len(s.Runs))
+	level, openCount := s.findOpenLevel()
 	for index, run := range s.Runs {
+		if openCount == 0 && run.Request.Probe != nil {
+			continue // The regions cover it.
+		}
 		literals := make([]guard.Guard, 0, len(run.In)+len(run.Out))
 		for _, node := range run.In {
 			literals = append(literals, table.NewLiteral(node))
@@ -250,7 +258,6 @@ func (s *Search) GetClasses(table *guard.Table, options job.Options) explore.Res
 			result.SampledPaths = append(result.SampledPaths, classes[index])
 		}
 	}
-	level, openCount := s.findOpenLevel()
 	if openCount == 0 {
 		return result
 	}
