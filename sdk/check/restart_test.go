@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -291,6 +292,23 @@ func TestRestartAppendsAListingAsTheStockInterpreterDoes(t *testing.T) {
 			t.Errorf("the evaluator has abandoned the writes at %s", next)
 		}
 	}
+}
+
+func TestRestartThatWritesTheChecksumOfAListingStaysLazy(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if newFixture(t, `
+def setup(io):
+    [io.write(io.create("/%d" % index), 0, "0") for index in range(12)]
+def run(io, rank):
+    [io.write(io.open("/%d" % index), 0, "1") for index in range(12)]
+def restart(io):
+    body = ",".join([name for name in io.list_dir("/") if io.holds("/" + name, 0, "1")])
+    io.write(io.create("/manifest"), 0, io.sha256(body) + body)
+`, workload.Options{}).findClasses(false, 512).usesInterpreter {
+		violation = errors.New("the lazy evaluator has abandoned restart in some crashes")
+	}
+	testutil.ExpectKnownBug(t, "a written checksum of a listing enumerates", violation)
 }
 
 func TestRestartResumesALoopAsTheStockInterpreterDoes(t *testing.T) {

@@ -5,6 +5,23 @@ import (
 	"testing"
 )
 
+func TestEncodedListingsIncludeEveryRealOutcome(t *testing.T) {
+	t.Parallel()
+	const run = `    for index in range(5 * rank):
+        io.write(file, 150 * index, "A")`
+	const list = `    names = [str(index) for index in range(5) if io.holds("/a", 150 * index, "A")]
+    file, offset = io.create("/index"), 0
+    `
+	for _, restart := range []string{
+		list + `io.write(file, 0, json.encode(names))`,
+		list + `for name in names[2:]: io.write(file, offset, name); offset += 1`,
+	} {
+		if _, pairCount := compareOutcomes(t, fmt.Sprintf(outcomeSource, run, restart), 1); pairCount == 0 {
+			t.Errorf("%s has more than %d pairs of crashes, expected an enumeration", restart, *pairLimit)
+		}
+	}
+}
+
 // Each restart continues from one of five positions, and so is evaluated by cases.
 func TestCasesOfRestartIncludeEveryRealOutcome(t *testing.T) {
 	t.Parallel()
