@@ -10,6 +10,9 @@ type Guarantees struct {
 	OrdersDirectory bool `cbor:",omitempty"`
 	// OrdersSector means that the changes to one sector persist atomically, and in the order of their calls.
 	OrdersSector bool `cbor:",omitempty"`
+	// OrdersTruncate means that a truncate clears a sector only with the earlier ones of its Call.StripeSize, from its first
+	// whole page on. It needs OrdersSector.
+	OrdersTruncate bool `cbor:",omitempty"`
 	// SyncsVisibleCalls means that a call counts as returned for a rank that has seen its last change.
 	SyncsVisibleCalls bool `cbor:",omitempty"`
 	// SyncedRenames are durable when they return, with the earlier changes to the names in both directories.

@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -106,5 +107,26 @@ func TestOrderInASectorIsWithdrawnFromAClientThatDelaysAWrite(t *testing.T) {
 			t.Errorf("with isDelayed %v, the execution keeps %+v, expected %+v", isDelayed, verified, expected)
 		}
 		requireSubset(t, recorded, listRealOutcomes(t, recorded), listContractOutcomes(t, recorded, nil, verified))
+	}
+}
+
+func TestOrderOfATruncateIsWithdrawnFromAClientThatRemovesTheLastPageFirst(t *testing.T) {
+	t.Parallel()
+	for firstSize, expected := range map[int64]bool{0: true, trace.PageSize: false} {
+		run := func(session *stripefs.Session) error {
+			created := testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
+			err := created.WriteAt(bytes.Repeat([]byte("x"), 2*trace.PageSize), 0)
+			client := session.GetClient()
+			file := testutil.RequireValue(client.LookupPath("/file"))(t)
+			truncate := record.Call{Name: "truncate", Path: "/file", FileID: uint64(file.ID)}
+			return errors.Join(err, created.Sync(), session.TraceCall(truncate, func(*record.Call) error {
+				return errors.Join(client.Truncate(file, firstSize), client.Truncate(file, 0))
+			}))
+		}
+		recorded := stripefstest.Record(t, workload.Options{}, stripefstest.Program{RankCount: 1, Run: run})
+		verified := definition.VerifyGuarantees(recorded)
+		if verified.OrdersTruncate != expected {
+			t.Errorf("a truncate that first sets the size %d keeps %+v, expected OrdersTruncate %v", firstSize, verified, expected)
+		}
 	}
 }

@@ -66,6 +66,8 @@ func TestGraphLacksTheOutcomesThatAPromiseExcludes(t *testing.T) {
 		"late syncs of many files": {2, `files = [io.create("/b/%d.%d" % (rank, index)) for index in range(300)]
   [io.write(each, 0, "x") for each in files]; [io.fsync(each) for each in files]; io.fsync_dir("/b")`,
 			`io.reached("0") and not io.holds("/b/0.7", 0, "x")`, nil},
+		"order of a truncate": {1, `io.write(file, 0, "x" * 9000); io.fsync(file); io.mark("full"); io.truncate(file, 0)`,
+			`io.reached("full") and "x\x00" in str(io.read_file("/file"))`, func(g *trace.Guarantees) { g.OrdersTruncate = false }},
 		"size of a long write": {1, `io.write(file, 0, "x" * 9000)`, `io.size("/file") not in (0, 9000)`,
 			func(g *trace.Guarantees) { g.AtomicSizes = false }},
 		"creation of a synced file": {1, `new = io.create("/new"); io.write(new, 0, "x"); io.fsync(new)`,

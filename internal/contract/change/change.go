@@ -31,3 +31,19 @@ func ListSizes(oldSize, start, end int64, guarantees trace.Guarantees) (sizes []
 	}
 	return sizes
 }
+
+// TruncateOrder is the stripe size of a file under trace.Guarantees.OrdersTruncate, and otherwise 0.
+type TruncateOrder int64
+
+// NewTruncateOrder returns that of the file which creation has made.
+func NewTruncateOrder(creation *trace.Call, guarantees trace.Guarantees) TruncateOrder {
+	if !guarantees.OrdersTruncate || !guarantees.OrdersSector {
+		return 0
+	}
+	return TruncateOrder(creation.StripeSize)
+}
+
+// FollowsPreviousSector reports whether a truncate to size clears the sector at offset only with the one before it.
+func (o TruncateOrder) FollowsPreviousSector(size, offset int64) bool {
+	return o > 0 && offset%int64(o) != 0 && (offset-1)/trace.PageSize*trace.PageSize >= size
+}

@@ -18,6 +18,7 @@ type file struct {
 	// sectors holds the written sectors by their index.
 	sectors       map[int64]*sector
 	ordersSectors bool
+	truncateOrder rules.TruncateOrder
 	// peakEnd is the largest end of a write.
 	peakEnd int64
 	// pieceSize is the unit of reads. It divides the size of a sector.

@@ -35,6 +35,7 @@ func VerifyGuarantees(
 	for _, add := range []func(*trace.Guarantees){
 		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
 		func(g *trace.Guarantees) { g.OrdersSector = declared.OrdersSector },
+		func(g *trace.Guarantees) { g.OrdersTruncate = declared.OrdersTruncate },
 		func(g *trace.Guarantees) { g.SyncsVisibleCalls = declared.SyncsVisibleCalls },
 		func(g *trace.Guarantees) { g.SyncedRenames = declared.SyncedRenames },
 	} {

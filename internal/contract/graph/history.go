@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	rules "lakemoor.example/crashcut/internal/contract/change"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -91,6 +92,7 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 			h.directories[c.FileID] = &directory{}
 		} else if c.isCreation() {
 			h.files[c.FileID] = &file{directoryID: c.DirectoryID, ordersSectors: guarantees.OrdersSector}
+			h.files[c.FileID].truncateOrder = rules.NewTruncateOrder(c.Call, guarantees)
 		}
 	}
 	for _, c := range h.changingCalls {

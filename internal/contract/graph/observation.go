@@ -125,7 +125,7 @@ func (o *observer) readSectors(context task.Context, node fsview.Node) {
 		return
 	}
 	o.contents[id] = map[int64][]content{}
-	for _, index := range f.listSectors(func(_ int64, s *sector) bool { return s.reliesOnGuarantee() }) {
+	for _, index := range f.listSectors(func(_ int64, s *sector) bool { return s.testsTruncateOrder || s.reliesOnGuarantee() }) {
 		element := opened.GetRange(index*sectorSize, (index+1)*sectorSize)
 		explore.VisitElementResults(context, element, func(data string, err error, condition guard.Guard) {
 			if err == nil {

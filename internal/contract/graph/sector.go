@@ -14,7 +14,7 @@ type extent struct {
 	*change
 	start, end int64
 	data       []byte
-	// later has the first extents that follow this one. A sector that holds one of them holds this one too.
+	// later has the first extents that follow this one. A crash that holds one of them holds this one too.
 	later []*extent
 
 	visibility    guard.Guard
@@ -32,7 +32,9 @@ type sector struct {
 	lastTruncate        *call
 	// isShared means that several ranks have an extent, and hasConflict that two overlap without an order.
 	isShared, hasConflict bool
-	parts                 map[[2]int64]*sectorPart
+	// testsTruncateOrder makes VerifyGuarantees read the sector.
+	testsTruncateOrder bool
+	parts              map[[2]int64]*sectorPart
 }
 
 // attempt is one application of a call to the data of its file.
@@ -103,6 +105,9 @@ func (f *file) listSectors(isSelected func(index int64, s *sector) bool) (indexe
 	return indexes
 }
 
+// testedTruncateLength is the number of removed bytes of each truncate on which trace.Guarantees.OrdersTruncate is tested.
+const testedTruncateLength = 64 << 10
+
 // addTruncate zeroes the written bytes from offset on, unless a truncate that precedes c has.
 func (f *file) addTruncate(c *call, offset, sectorSize int64) {
 	if offset%sectorSize != 0 && offset < f.peakEnd { // A hole before written bytes counts towards a sector's length.
@@ -115,6 +120,13 @@ func (f *file) addTruncate(c *call, offset, sectorSize int64) {
 		s, start := f.sectors[index], max(offset, index*sectorSize)
 		s.appendExtents(c, start, (index+1)*sectorSize, false)
 		s.writtenEnd, s.lastTruncate = min(s.writtenEnd, start), c
+		if previous := f.sectors[index-1]; previous != nil && previous.lastTruncate == c && f.truncateOrder.FollowsPreviousSector(c.Offset, start) {
+			cleared := previous.extents[len(previous.extents)-1]
+			cleared.later = append(cleared.later, s.extents[len(s.extents)-1])
+			if start < c.Offset+testedTruncateLength {
+				s.testsTruncateOrder, previous.testsTruncateOrder = true, true
+			}
+		}
 	}
 }
 

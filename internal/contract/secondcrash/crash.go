@@ -54,6 +54,10 @@ func (c *crash) GetSectorSize() int64 { return c.sectorSize }
 
 func (c *crash) OrdersSector() bool { return c.guarantees.OrdersSector }
 
+func (c *crash) FollowsPreviousSector(file fsview.Node, size, offset int64) bool {
+	return c.truncateOrders[c.getID(file)].FollowsPreviousSector(size, offset)
+}
+
 func (c *crash) ListSizes(oldSize, start, end int64) []int64 {
 	return change.ListSizes(oldSize, start, end, c.guarantees)
 }

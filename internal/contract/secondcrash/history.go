@@ -3,6 +3,7 @@ package secondcrash
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/contract/change"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -14,11 +15,12 @@ type history struct {
 	// a file was created. Their keys are values of trace.Call.FileID.
 	writtenEnds         map[uint64][]int64
 	creationDirectories map[uint64]uint64
+	truncateOrders      map[uint64]change.TruncateOrder
 }
 
 func newHistory(recorded *trace.Trace) *history {
 	h := &history{sectorSize: trace.PageSize, writtenEnds: map[uint64][]int64{}, creationDirectories: map[uint64]uint64{}}
-	h.guarantees = recorded.System.Guarantees
+	h.guarantees, h.truncateOrders = recorded.System.Guarantees, map[uint64]change.TruncateOrder{}
 	for _, server := range recorded.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
@@ -26,6 +28,7 @@ func newHistory(recorded *trace.Trace) *history {
 		call := &recorded.Calls[index]
 		if call.Created {
 			h.creationDirectories[call.FileID] = call.DirectoryID
+			h.truncateOrders[call.FileID] = change.NewTruncateOrder(call, h.guarantees)
 		}
 		if call.Name != "write" && call.Name != "truncate" {
 			continue

@@ -62,6 +62,8 @@ type Crash interface {
 	GetSectorSize() int64
 	// OrdersSector is trace.Guarantees.OrdersSector.
 	OrdersSector() bool
+	// FollowsPreviousSector reports whether a truncate of file to size clears the sector at offset only with the one before it.
+	FollowsPreviousSector(file fsview.Node, size, offset int64) bool
 	// ListSizes returns the ascending sizes that a write from start to end gives a file of oldSize.
 	ListSizes(oldSize, start, end int64) []int64
 	// ListWrittenEnds returns the offsets at which the stored data of file may end after the first crash.

@@ -39,6 +39,8 @@ type loggedEdit struct {
 	snapshot *text
 	// oldLength is the size of the file before the edit.
 	oldLength number
+	// isKept holds, by the index of a sector, the condition that a truncate survives there without a sync.
+	isKept map[int64]condition
 }
 
 // loggedSize is a change of the size of a file to length.
@@ -101,7 +103,7 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 	if log.call.Offset = ""; !changed.isTruncate && changed.start.minimum == changed.start.maximum {
 		log.call.Offset = strconv.FormatInt(changed.start.minimum, 10)
 	}
-	logged, length := loggedEdit{edit: changed, snapshot: snapshot, oldLength: oldLength}, oldLength
+	logged, length := loggedEdit{edit: changed, snapshot: snapshot, oldLength: oldLength, isKept: map[int64]condition{}}, oldLength
 	addSize := func(next number) {
 		isResized := always
 		if isAppend := !changed.isTruncate && length.maximum <= changed.start.minimum; !isAppend || next != snapshot.length {

@@ -67,9 +67,17 @@ func (e *evaluator) crashLength(length number, edits []loggedEdit) number {
 }
 
 // testPersistedSector returns the condition that logged is made, and survives in the sector with index.
+// It must receive the sectors of a truncate in ascending order.
 func (e *evaluator) testPersistedSector(logged loggedEdit, index int64) condition {
-	first, _ := logged.getSectorRange(e.restart.Crash.GetSectorSize())
-	isKept := e.And(logged.data.IsExecuted, e.restart.Crash.TestLoss(logged.data, index-first).Not())
+	crash := e.restart.Crash
+	first, _ := logged.getSectorRange(crash.GetSectorSize())
+	isKept := e.And(logged.data.IsExecuted, crash.TestLoss(logged.data, index-first).Not())
+	if logged.isTruncate {
+		if crash.FollowsPreviousSector(logged.data.Object, logged.start.maximum, index*crash.GetSectorSize()) {
+			isKept = e.And(isKept, logged.isKept[index-1])
+		}
+		logged.isKept[index] = isKept
+	}
 	return e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
 }
 

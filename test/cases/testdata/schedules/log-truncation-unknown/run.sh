@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# restart replays a log of two sectors in one stripe, syncs the result, and truncates the log. The job is UNKNOWN.
-# Release 71c2008 passes it. The control keeps the log.
-# known-bug
+# restart replays a log of two sectors in one stripe, syncs the result, and truncates the log.
+# It relies on the guarantee OrdersTruncate. The control keeps the log.
 set -u
 abort_harness() { echo "HARNESS FAILURE: $1"; exit 2; }
 work_directory=$(mktemp -d) || abort_harness "mktemp failed"
