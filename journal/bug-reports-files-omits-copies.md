@@ -3,7 +3,7 @@
 - **Found by:** the independent test of the fixes to `Files` at 298be44.
 - **Symptom:** `restart` copied `/ckpt1.partN` to `/workN`. `Files` had only the witness's copy.
 - **Cause:** a copy counted only if it had all the numbers of a damaged source.
-- **Fix:** a copy with one number counts if the sources have that number at each position at which they have the witness's.
-- **What failed:** ignoring the positions with one value. With steps from 0 and only rank 0 damaged, the step numbers then listed intact copies.
-- **Open:** a step with the number of the witness's rank still omits copies; `TestFilesListsCopiesIfAStepHasTheNumberOfTheWitnessRank` is expected to fail.
-- **Tests:** `TestFilesListsTheCopiesOfDamagedRanks`, and case `commands/07-files-omits-copies-of-a-step`.
+- **Fix:** if the witness's assertion fails on a file that its image shows as damaged, `Files` has each file on which that assertion fails in any state.
+- **What failed:** matching the numbers in the names of copies and sources. Every variant listed intact copies, or omitted some if a step had the number of a rank.
+- **Open:** `commands/files-lists-optional`. Listing a pending file only if the check has read it last fixes that case, but omits one of two required files in `early_marker`.
+- **Tests:** `TestFilesListsTheCopiesOnWhichTheAssertionFails`, and case `commands/07-files-omits-copies-of-a-step`.

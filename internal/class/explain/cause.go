@@ -55,7 +55,7 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 	}
 	result.Files = finding.SelectFiles(e.graph, examples, c.failures, dependencies)
 	if result.Comparison != nil {
-		result.Comparison.ReadFiles = finding.ListReadFiles(c.failures)
+		result.Comparison.ReadFiles = finding.ListReadFiles(c.examples[0].failure, c.failures)
 	}
 	if result.Fault == "" {
 		result.Assumptions = e.listAssumptions(c)

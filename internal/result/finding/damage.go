@@ -1,8 +1,6 @@
 package finding
 
 import (
-	"fmt"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -98,63 +96,30 @@ func newComparison(g *persistence.Graph, failure task.Failure, x Example) *repor
 	return comparison
 }
 
-// ListReadFiles returns report.Comparison.ReadFiles.
-func ListReadFiles(failures []task.Failure) (files []string) {
+// ListReadFiles returns report.Comparison.ReadFiles, from the failures of a finding and that of its witness.
+func ListReadFiles(witnessed task.Failure, failures []task.Failure) []string {
+	source, _, _ := strings.Cut(witnessed.Message, " ")
+	isOtherAssertion := func(failure task.Failure) bool { return !strings.HasPrefix(failure.Message, source) }
+	return append([]string{witnessed.File}, listFailureFiles(slices.DeleteFunc(slices.Clone(failures), isOtherAssertion))...)
+}
+
+func listFailureFiles(failures []task.Failure) (files []string) {
 	for _, failure := range failures {
 		files = append(files, failure.File)
 	}
 	return sortDistinct(files)
 }
 
-// AddDamagedFiles returns the files of found with damaged, which are those of its witness, and their copies in other ranks and steps.
+// AddDamagedFiles returns the files of found with damaged, which are those of its witness's image. If the assertion
+// has failed there on a damaged file, it adds the files on which that assertion fails in other states.
 func AddDamagedFiles(found report.Finding, damaged []string) []string {
 	if found.Comparison == nil {
 		return found.Files
 	}
-	isDamaged := map[string]bool{}
-	for _, file := range damaged {
-		isDamaged[GetPathPattern(file)] = true
+	if read := found.Comparison.ReadFiles; len(read) > 0 && slices.Contains(damaged, read[0]) {
+		damaged = slices.Concat(damaged, read)
 	}
-	// A copy has the numbers of a file that is damaged before the restart.
-	formatNumbers, hasNumbers := func(file string) string { return fmt.Sprint(variablePart.FindAllString(file, -1)) }, map[string]bool{}
-	for _, file := range found.Files {
-		hasNumbers[formatNumbers(file)] = true
-	}
-	isCopied := findCopiedNumbers(found.Files, damaged)
-	copies := slices.DeleteFunc(slices.Clone(found.Comparison.ReadFiles), func(file string) bool {
-		numbers := variablePart.FindAllString(file, -1)
-		return !isDamaged[GetPathPattern(file)] || !hasNumbers[formatNumbers(file)] && (len(numbers) != 1 || !isCopied(numbers[0]))
-	})
-	return sortDistinct(slices.Concat(found.Files, damaged, copies))
-}
-
-// findCopiedNumbers returns the test of whether a copy with one number has a source among sources with several, such as a step and
-// a rank. The number must occur at each position of their patterns that has the numbers of the known copies.
-func findCopiedNumbers(sources, copies []string) func(number string) bool {
-	type position struct {
-		pattern string
-		index   int
-	}
-	numbersAt := map[position]map[string]bool{}
-	for _, source := range sources {
-		numbers := variablePart.FindAllString(source, -1)
-		for index := 0; len(numbers) > 1 && index < len(numbers); index++ {
-			key := position{GetPathPattern(source), index}
-			if numbersAt[key] == nil {
-				numbersAt[key] = map[string]bool{}
-			}
-			numbersAt[key][numbers[index]] = true
-		}
-	}
-	candidates := slices.DeleteFunc(slices.Collect(maps.Values(numbersAt)), func(hasNumber map[string]bool) bool {
-		return slices.ContainsFunc(copies, func(file string) bool {
-			numbers := variablePart.FindAllString(file, -1)
-			return len(numbers) == 1 && !hasNumber[numbers[0]]
-		})
-	})
-	return func(number string) bool {
-		return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(hasNumber map[string]bool) bool { return !hasNumber[number] })
-	}
+	return sortDistinct(slices.Concat(found.Files, damaged))
 }
 
 // damage collects the files that differ between some witnesses and their repaired crashes.
@@ -178,7 +143,7 @@ func newDamage(g *persistence.Graph, failures []task.Failure, dependencies []per
 		graph: g, renames: listRenames(g.Trace), events: groupEventsBySites(g, dependencies),
 		isReadPattern: map[string]bool{}, isKnownPath: map[string]bool{}, isChanged: map[string]bool{},
 	}
-	for _, file := range ListReadFiles(failures) {
+	for _, file := range listFailureFiles(failures) {
 		d.isReadPattern[GetPathPattern(file)] = true
 	}
 	for index := range g.Trace.Calls {

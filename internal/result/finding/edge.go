@@ -253,7 +253,7 @@ func (x *OperationIndex) DescribeEdges(edges []Edge, failures []task.Failure) []
 	}
 	// The edges exclude a crash whatever a restart does after it, so the rule must also name what that damages.
 	if runsRestart(x.graph.Trace, x.layer) || x.layer == task.Application && x.graph.Trace.System.ProgramPath != "" {
-		for _, file := range ListReadFiles(failures) {
+		for _, file := range listFailureFiles(failures) {
 			damaged := assumption.Operation{Call: "file", Path: assumption.EscapeLiteral(file)}
 			assumptions = append(assumptions, assumption.Assumption{First: damaged, Relation: assumption.MayBeDamaged})
 		}

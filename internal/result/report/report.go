@@ -110,7 +110,7 @@ type Finding struct {
 type Comparison struct {
 	// References are the nearest crashes without the cause, in the trace of the last crash of the witness.
 	References []Crash
-	// ReadFiles are those that the check has read last in any state of the finding.
+	// ReadFiles are those that the check has read last before the witness's assertion fails: first in the witness, then in any state.
 	ReadFiles []string
 }
 
