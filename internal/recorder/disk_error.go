@@ -13,7 +13,7 @@ import (
 // Effect is how much of a failed disk call has happened.
 type Effect uint8
 
-// The effects. PartialEffect writes the first half of the data.
+// The effects. PartialEffect writes DiskCall.GetPartialLength bytes.
 const (
 	NoEffect Effect = iota
 	PartialEffect
@@ -22,12 +22,24 @@ const (
 
 // DiskCall is a call of a server on its disk, whether it succeeds or not.
 type DiskCall struct {
-	Server int
+	Server, SectorSize int
 	// Op is 0 for a call that only reads.
 	Op   trace.Op
 	Path string
-	// Length is that of the data of a write.
+	// Offset and Length are those of the data of a write.
+	Offset int64
 	Length int
+}
+
+// GetPartialLength returns the length of a short write, which ends at the middle one of its sector boundaries, or 0 if
+// the call lies within one sector.
+func (c DiskCall) GetPartialLength() int {
+	start := int(c.Offset % int64(c.SectorSize))
+	boundaryCount := (start + c.Length - 1) / c.SectorSize
+	if c.Op != trace.Write || boundaryCount < 1 {
+		return 0
+	}
+	return (boundaryCount+1)/2*c.SectorSize - start
 }
 
 // listErrors returns the ways in which c can fail. A sync that fails after its effect only has fewer crash states.
@@ -41,7 +53,7 @@ func (c DiskCall) listErrors(position int) (faults []Fault) {
 	if c.Op != trace.Unlink && c.Op != trace.Rmdir {
 		addFault(syscall.ENOSPC, NoEffect)
 	}
-	if c.Op == trace.Write && c.Length > 1 {
+	if c.GetPartialLength() > 0 {
 		addFault(syscall.ENOSPC, PartialEffect)
 	}
 	if !c.Op.IsSync() {
@@ -56,6 +68,6 @@ func (c DiskCall) DescribeError(fault Fault, serverName string) string {
 	if c.Op != 0 {
 		name = c.Op.String()
 	}
-	suffix := map[Effect]string{PartialEffect: " after half of its bytes", WholeEffect: " although it took effect"}[fault.Effect]
+	suffix := map[Effect]string{PartialEffect: " after some of its sectors", WholeEffect: " although it took effect"}[fault.Effect]
 	return fmt.Sprintf("%s on %s returns %s%s", strings.TrimSpace(name+" "+c.Path), serverName, unix.ErrnoName(fault.Errno), suffix)
 }

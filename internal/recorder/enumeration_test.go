@@ -150,7 +150,8 @@ func TestEachDiskCallFails(t *testing.T) {
 			mark := recorded.FindFault()
 			next := recorded.Events[mark+1]
 			hasEffect := next.Process == recorded.Events[mark].Process && next.Op == call.Op && next.Path == call.Path
-			if expectedLength := map[recorder.Effect]int{recorder.PartialEffect: call.Length / 2, recorder.WholeEffect: call.Length}; hasEffect !=
+			// The only write across a sector boundary starts 96 bytes before it.
+			if expectedLength := map[recorder.Effect]int{recorder.PartialEffect: 96, recorder.WholeEffect: call.Length}; hasEffect !=
 				(fault.Effect != recorder.NoEffect) || hasEffect && len(next.Data) != expectedLength[fault.Effect] {
 				t.Errorf("%s: the next event is %v of %d bytes", recorded.Execution.Description, next.Op, len(next.Data))
 			}

@@ -8,17 +8,17 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// errorInjector returns the error with which a disk call fails, or nil, and how much of the call happens.
-type errorInjector func(call faults.DiskCall) (faults.Effect, error)
+// errorInjector returns the error with which a disk call fails, or nil, and how much of the call happens. It completes call.
+type errorInjector func(call *faults.DiskCall) (faults.Effect, error)
 
 func (r *recorder) newErrorInjector(server int) errorInjector {
-	return func(call faults.DiskCall) (faults.Effect, error) {
+	return func(call *faults.DiskCall) (faults.Effect, error) {
 		f := r.fault
 		if r.isSetup || f.isInNextJob || f.hasHappened {
 			return faults.WholeEffect, nil
 		}
-		call.Server = server
-		f.execution.DiskCalls = append(f.execution.DiskCalls, call)
+		call.Server, call.SectorSize = server, r.endpoints[server].SectorSize
+		f.execution.DiskCalls = append(f.execution.DiskCalls, *call)
 		if !r.isFaultPending(faults.IOError, server) || len(f.execution.DiskCalls) != f.Position+1 {
 			return faults.WholeEffect, nil
 		}
@@ -44,12 +44,13 @@ func (d *tracedDisk) injectWriteError(event *diskEvent, call *func() error) erro
 	if d.injectError == nil {
 		return nil
 	}
-	effect, err := d.injectError(faults.DiskCall{Op: event.Op, Path: event.Path, Length: len(event.Data)})
+	described := &faults.DiskCall{Op: event.Op, Path: event.Path, Offset: event.Offset, Length: len(event.Data)}
+	effect, err := d.injectError(described)
 	switch effect {
 	case faults.NoEffect:
 		*call = func() error { return err }
 	case faults.PartialEffect:
-		event.Data = event.Data[:len(event.Data)/2]
+		event.Data = event.Data[:described.GetPartialLength()]
 		path, data, offset := event.Path, event.Data, event.Offset
 		*call = func() error { return d.Disk.WriteAt(path, data, offset) }
 	case faults.WholeEffect:
@@ -60,7 +61,7 @@ func (d *tracedDisk) injectWriteError(event *diskEvent, call *func() error) erro
 // injectReadError returns the error with which a call that reads path fails, or nil.
 func (d *tracedDisk) injectReadError(path string) (err error) {
 	if d.injectError != nil {
-		_, err = d.injectError(faults.DiskCall{Path: path})
+		_, err = d.injectError(&faults.DiskCall{Path: path})
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func runNextJob(rank record.Rank, earlierCalls []record.Call) error {
 	}
 	for index := 0; err == nil && index < len(steps); index++ {
 		err = steps[index]()
-		for attemptCount := 1; err != nil && attemptCount < nextJobAttemptCount; attemptCount++ {
+		for attemptCount := 1; err != nil && !errors.Is(err, syscall.ETIMEDOUT) && attemptCount < nextJobAttemptCount; attemptCount++ {
 			err = steps[index]()
 		}
 	}

@@ -42,7 +42,7 @@ type faultArguments struct {
 	// Trace has the script and the servers. If it is zero, Workloads is a range of the suite's workloads with faults.
 	Trace     digest.Hash
 	Workloads suiteRange
-	// Faults is zero in the first unit of a workload, which has children for the faults that it leaves.
+	// Faults is zero in the first unit of a workload. A unit has children for the faults that it leaves.
 	Faults suiteRange
 }
 
@@ -107,8 +107,8 @@ func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 		screened, err = u.client.ScreenFaults(request)
 		return u.addFaults(a.Workloads.Start, workload, screened, err)
 	})
-	if a.Faults.End == 0 && screened.End < screened.FaultCount {
-		for _, a.Faults = range (suiteRange{Start: screened.End, End: screened.FaultCount, LeafLength: screened.End}).splitRange() {
+	if screenedCount := screened.Start - a.Faults.Start; screenedCount > 0 {
+		for _, a.Faults = range (suiteRange{Start: screened.Start, End: screened.End, LeafLength: screenedCount}).splitRange() {
 			result.Children = append(result.Children, a.newUnit())
 		}
 	}

@@ -6,15 +6,15 @@ import "math/big"
 type FaultRequest struct {
 	ScreenRequest
 	Kinds []string
-	// Start and End delimit the range. With End 0 the target screens the baseline, and selects the length of the range.
+	// Start and End delimit the range. End 0 stands for all faults, and the baseline.
 	Start, End int
 }
 
 // FaultResult has an element of Executions for each execution that passes or needs a job of its own.
 type FaultResult struct {
 	ScreenResult
-	// FaultCount is that of the workload, and End the end of the screened range.
-	FaultCount, End int
+	// Start and End delimit the faults that are left after about a second of logical work.
+	Start, End int
 	// HasFailedBaseline means that the only execution is the one without a fault.
 	HasFailedBaseline bool
 	// Repetitions counts the states of the executions whose findings an element of Executions has too.
