@@ -16,7 +16,7 @@ func TestSubmitPrintsAReportWhileAnotherJobRuns(t *testing.T) {
 		if format == "--json" { // Its lines are in the order of the inputs.
 			arguments[1], arguments[2] = arguments[2], arguments[1]
 		}
-		arguments = append(arguments, "--junit", "junit"+format)
+		arguments = append(arguments, "--details", "--junit", "junit"+format)
 		command := w.newCommand(append(arguments, flags...)...)
 		stdout, err := command.StdoutPipe()
 		w.requireSuccess(errors.Join(err, command.Start()))
