@@ -29,32 +29,42 @@ const probedHoleLength = 704 << 10
 // leadingHoleLength bounds the bytes of holes in the read of checkLongReads from offset 0. Later writes get their own reads.
 const leadingHoleLength = 16 << 20
 
+// shortCallCount and shortFileSize include the sequences of the suites.
+const shortCallCount, shortFileSize = 64, 256 << 10
+
 // readProbe is the content of a file after its first updateCount updates, in the order in which they began.
 type readProbe struct {
 	updateCount int
 	size        int64
-	// isDense means that the updates need not be durable. No sector of the content is zero, so a crash has it only with all its chunks.
-	isDense bool
+	// isUnsynced means that the updates need not be durable. Unless isSparse, no sector of the content is zero, so a crash
+	// has it only with all its chunks.
+	isUnsynced, isSparse bool
 }
 
 // selectReadProbes gives each file its final content, and the earlier ones of listProbeCandidates that are durable or dense.
+// A short file of a short trace gets every content.
 func (h *history) selectReadProbes() {
+	setupCount := slices.IndexFunc(h.trace.Calls, func(call trace.Call) bool { return call.Begin != trace.None })
 	for _, file := range h.objectList {
 		c := &file.content
 		if c.writtenEnd == 0 || file.removals.isAlwaysMet {
 			continue
 		}
+		isShort := len(h.trace.Calls)-setupCount <= shortCallCount && c.writtenEnd <= shortFileSize
 		// stripefs does not keep what the other contracts call durable.
-		file.readProbes = c.listProbeCandidates(func(current, next *update) bool {
+		file.readProbes = c.listProbeCandidates(isShort, func(current, next *update) bool {
 			return h.contract == commitContract && isDurableBefore(current, next)
 		})
 		durableProbes := file.readProbes
 		if slices.ContainsFunc(c.updates, func(u *update) bool { return !u.durability.isPossible() }) {
 			durableProbes = durableProbes[:len(durableProbes)-1]
 		}
-		for _, probe := range c.listProbeCandidates(func(_, next *update) bool { return h.contract == commitContract && !next.isInitial() }) {
-			if !slices.Contains(durableProbes, probe) && c.isDense(probe, h.sectorSize) {
-				probe.isDense = true
+		isTraced := func(_, next *update) bool { return h.contract == commitContract && !next.isInitial() }
+		for _, probe := range c.listProbeCandidates(isShort, isTraced) {
+			if slices.Contains(durableProbes, probe) {
+				continue
+			}
+			if probe.isUnsynced, probe.isSparse = true, !c.isDense(probe, h.sectorSize); isShort || !probe.isSparse {
 				file.readProbes = append(file.readProbes, probe)
 			}
 		}
@@ -62,8 +72,8 @@ func (h *history) selectReadProbes() {
 }
 
 // listProbeCandidates returns the final content, and each earlier one that isEligible and is at least half new, or
-// is the largest so far and about to shrink. The sum of their sizes thus grows with the written bytes.
-func (c *content) listProbeCandidates(isEligible func(current, next *update) bool) (probes []readProbe) {
+// is the largest so far and about to shrink. The sum of their sizes thus grows with the written bytes, unless isShort.
+func (c *content) listProbeCandidates(isShort bool, isEligible func(current, next *update) bool) (probes []readProbe) {
 	var size, probedSize, changedLength int64
 	for index, current := range c.updates {
 		if changedLength += int64(len(current.data)); current.data == nil || current.extent > size {
@@ -72,7 +82,7 @@ func (c *content) listProbeCandidates(isEligible func(current, next *update) boo
 		if index+1 < len(c.updates) {
 			next := c.updates[index+1]
 			isLargest := next.data == nil && next.extent < size && size > probedSize+probedSize/8
-			if size == 0 || !isEligible(current, next) || 2*changedLength < size && !isLargest {
+			if size == 0 || !isEligible(current, next) || 2*changedLength < size && !isLargest && !isShort {
 				continue
 			}
 		}
@@ -160,7 +170,7 @@ func listFirstPerRank(updates iter.Seq2[int, *update], rankCount int) (first []*
 }
 
 // isAtProbe reports whether the updates of probe are durable, and no later update or removal of file has begun.
-// In a dense probe, an update only has to have returned.
+// In an unsynced probe, an update only has to have returned.
 func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
 	h, updates := j.history, file.content.updates
 	later := condition{events: slices.Clone(file.removals.events)}
@@ -171,15 +181,42 @@ func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
 	if hasBegun, err := j.isMet(&later); hasBegun || err != nil {
 		return false, err
 	}
-	key := encodeKey('u', fmt.Sprint(probe.isDense), int64(file.index), int64(probe.updateCount))
+	key := encodeKey('u', fmt.Sprint(probe.isUnsynced), int64(file.index), int64(probe.updateCount))
 	// A sync that covers an update covers the earlier ones of its rank.
 	updates = listFirstPerRank(slices.Backward(updates[:probe.updateCount]), file.content.rankCount)
 	return j.context.HoldsForAll(key, len(updates), func(context task.Context, index int) (bool, error) {
 		settled := updates[index].durability
-		if probe.isDense {
+		if probe.isUnsynced {
 			settled = condition{events: []int32{updates[index].call.End}}
 		}
 		return judge{history: h, context: context}.isMet(&settled)
+	})
+}
+
+// hasChunksOfProbe reports whether each stripe ends where the updates of probe have left it. Zeros at its end could
+// otherwise be stored or missing, which would multiply the results of a read.
+func (j judge) hasChunksOfProbe(file *object, handle stripefs.Entry, probe readProbe) (bool, error) {
+	unitSize, key := handle.Layout.StripeSize, encodeKey('u', "ends/"+handle.String(), int64(probe.updateCount))
+	return j.context.HoldsForAll(key, handle.Layout.StripeCount, func(context task.Context, stripe int) (bool, error) {
+		findStripeEnd := func(end int64) int64 {
+			for end > 0 && int((end-1)/unitSize)%handle.Layout.StripeCount != stripe {
+				end = (end - 1) / unitSize * unitSize
+			}
+			return end
+		}
+		var storedEnd int64
+		for _, current := range file.content.updates[:probe.updateCount] {
+			if end := findStripeEnd(current.extent); current.data == nil {
+				storedEnd = min(storedEnd, end)
+			} else if end > current.call.Offset {
+				storedEnd = max(storedEnd, end)
+			}
+		}
+		if storedEnd == 0 {
+			hasData, err := stripefs.NewLocalClient(context).HasStripeDataFrom(handle, stripe, 0)
+			return !hasData, err
+		}
+		return stripefs.NewLocalClient(context).HasStripeDataFrom(handle, stripe, storedEnd-1)
 	})
 }
 
@@ -190,6 +227,11 @@ func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readPro
 	client, size := stripefs.NewLocalClient(j.context), probe.size
 	if recoveredSize, err := client.GetSize(handle); recoveredSize != size || err != nil {
 		return err
+	}
+	if probe.isSparse {
+		if hasChunks, err := j.hasChunksOfProbe(file, handle, probe); !hasChunks || err != nil {
+			return err
+		}
 	}
 	extents := file.content.listExtents(probe)
 	winners, isStored, err := j.applyRaceWinners(file, handle, probe, extents)

@@ -13,7 +13,7 @@ import (
 func (j judge) applyRaceWinners(file *object, handle stripefs.Entry, probe readProbe, extents []contentExtent) (winners string, isStored bool, err error) {
 	c, layout, sectors := &file.content, handle.Layout, j.newSectorReader(handle).sectors
 	// Unless stripefs has made the writes durable, each segment and stripe would multiply the results.
-	if j.contract != commitContract || probe.isDense || c.rankCount < 2 {
+	if j.contract != commitContract || probe.isUnsynced || c.rankCount < 2 {
 		return "", true, nil
 	}
 	for segmentIndex := range c.segments {

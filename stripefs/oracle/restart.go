@@ -179,7 +179,7 @@ func (h *history) buildRecoveryScenario() task.Scenario {
 		return h.buildSampledPhases(func(*object) bool { return true }), nil
 	}
 	return task.Scenario{
-		Name: "recover-again", Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData,
+		Name: "recover-again", IgnoresFiles: true, Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData,
 		Run: run, BuildOracle: buildOracle, KeepsFirstCut: true,
 	}
 }

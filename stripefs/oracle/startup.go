@@ -22,7 +22,7 @@ func (h *history) buildStartupScenarios() []task.Scenario {
 		},
 		h.buildKillScenario("kill", false),
 		h.buildKillScenario("kill-first-start", true),
-		{Name: "wrong-disk", Layer: task.Filesystem, Run: h.checkWrongDisks},
+		{Name: "wrong-disk", Layer: task.Filesystem, Run: h.checkWrongDisks, IgnoresFiles: true},
 	}
 }
 

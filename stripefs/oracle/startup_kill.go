@@ -46,7 +46,9 @@ func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.S
 		}
 		return t, err
 	}
-	return task.Scenario{Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, StartsOnEmptyDisks: startsOnEmptyDisks}
+	return task.Scenario{
+		Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, StartsOnEmptyDisks: startsOnEmptyDisks, IgnoresFiles: true,
+	}
 }
 
 // getFreeName extends name until it does not exist.

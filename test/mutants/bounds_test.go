@@ -2,8 +2,6 @@ package mutants
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,17 +9,6 @@ import (
 	"lakemoor.example/crashcut/test/mutants/overlay"
 	"lakemoor.example/crashcut/test/testutil"
 )
-
-// expectFalsePass is testutil.ExpectKnownBug for a broken job that passes.
-func expectFalsePass(t *testing.T, description string, arguments ...string) {
-	t.Helper()
-	arguments = append([]string{"check", "--quiet", "--parallelism", "2"}, arguments...)
-	var violation error
-	if output, err := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), arguments...).Output(); err == nil {
-		violation = fmt.Errorf("the job passes: %s", output)
-	}
-	testutil.ExpectKnownBug(t, description, violation)
-}
 
 // equalFilesSource takes a last statement.
 const equalFilesSource = `def run(io, rank):
@@ -71,7 +58,11 @@ func TestBoundsOfTheOracle(t *testing.T) {
 			t.Errorf("the finding is %q, expected a wrong read result", found.Title)
 		}
 		source = strings.Replace(source, "io.write(file, 0,", "io.write(file, 4096,", 1)
-		expectFalsePass(t, "long reads are not judged on unsynced content with a zero sector", listArguments(source)...)
+		requireOneFinding(t, listArguments(source)...)
+	})
+	t.Run("content that differs little from an earlier one", func(t *testing.T) {
+		statements := "io.write(file, 15990, io.pattern('tail', 20)); io.truncate(file, 0)"
+		requireOneFinding(t, listArguments(strings.Replace(fmt.Sprintf(equalFilesSource, statements), "20000", "15990", 1))...)
 	})
 	t.Run("encoded step", func(t *testing.T) {
 		// The library adds a header, and overwrites the previous step after each commit.

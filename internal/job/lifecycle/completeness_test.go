@@ -125,7 +125,7 @@ func TestScenariosUseALargeFile(t *testing.T) {
 func TestStartupScenariosFollowAWorkloadWithCalls(t *testing.T) {
 	graph, program := recordScript(t, "def setup(io):\n    io.create('/a')\ndef run(io, rank):\n    io.mkdir('/b')\n")
 	result := runSearch(t, graph, program)
-	if len(result.Findings)+len(result.Limits) > 0 || len(result.Coverage) != 1 || !slices.Contains(result.Coverage[0].Items, "kill") {
+	if len(result.Findings)+len(result.Limits) > 0 || len(result.Coverage) != 2 || !slices.Contains(result.Coverage[0].Items, "kill") {
 		t.Errorf("the result is %+v, expected a pass of the scenario kill", result)
 	}
 }

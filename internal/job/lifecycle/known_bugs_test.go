@@ -5,18 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/test/testutil"
 )
-
-func rejectPass(result protocol.LifecycleResult) error {
-	if len(result.Findings)+len(result.Limits) == 0 {
-		return errors.New("the search has no finding and no limit")
-	}
-	return nil
-}
 
 func TestRestartThatCopiesSeveralOfManyLossesDoesNotPass(t *testing.T) {
 	graph, program := recordScript(t, readScript(t, "copied_flags"))
@@ -47,5 +38,7 @@ func TestScenarioThatDependsOnFileContentDoesNotPass(t *testing.T) {
 		}
 		return &trace.Trace{}, nil
 	}}}
-	testutil.ExpectKnownBug(t, "the built-in scenarios follow representatives only", rejectPass(runSearch(t, graph, program)))
+	if result := runSearch(t, graph, program); len(result.Findings) != 1 {
+		t.Errorf("got %d findings and the limits %v, expected one finding", len(result.Findings), result.Limits)
+	}
 }

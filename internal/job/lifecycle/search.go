@@ -138,6 +138,7 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
 		s.runScenarios()
+		s.restartOnEveryImage()
 		progress.HasPassedScenarios = len(s.result.Findings)+len(s.limits) == 0 && !slices.ContainsFunc(s.program.Scenarios, s.followsFinding)
 		progress.RunCount = s.result.RunCount
 		for _, entry := range s.summary.Coverage {

@@ -1,0 +1,51 @@
+package lifecycle
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/model/persistence"
+)
+
+// A trace is short if it has at most one crash state per runsPerShortState of the run budget, and its search.initialSize is
+// at most shortInitialSize.
+const runsPerShortState, shortInitialSize = 256, 512
+
+// restartOnEveryImage runs the scenarios that use the recovered files on each recovered image of a short trace.
+// Only the representatives get second crashes.
+func (s *search) restartOnEveryImage() {
+	if s.initialSize > shortInitialSize || s.isFurtherExecution() || len(s.result.Findings)+len(s.limits) > 0 {
+		return
+	}
+	var crashes []persistence.Set
+	stateLimit := cmp.Or(s.runBudget, explore.DefaultRunBudget) / runsPerShortState
+	for state := range s.graph.EnumerateStates() {
+		if crashes = append(crashes, slices.Clone(state)); int64(len(crashes)) > stateLimit {
+			return
+		}
+	}
+	for _, crash := range crashes {
+		s.graph.CloseDownward(crash)
+		if !s.table.Evaluate(s.passing, crash) || !s.addFeature("image "+s.builder.Hash(crash).String()) {
+			continue
+		}
+		image := s.builder.Build(crash)
+		_, result := traceRecovery(image.GetDisks(), s.program.Recover)
+		if !hasPassed(result) || !s.addFeature("recovered "+s.builder.HashChangedImage(crash, image).String()) {
+			continue
+		}
+		for index := range s.program.Scenarios {
+			scenario := &s.program.Scenarios[index]
+			if scenario.IsScriptRestart || scenario.StartsOnEmptyDisks || scenario.IgnoresFiles || s.followsFinding(*scenario) {
+				continue
+			}
+			view := s.selectRanks(scenario, nil)
+			if second, _ := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view); second == nil {
+				s.restartAfter(crash, view)
+				return
+			}
+		}
+	}
+	s.addCoverage("restarts without a second crash from all states of an execution", 1, "")
+}
