@@ -60,10 +60,11 @@ func (s *restartableServer) prepareDisk() error {
 	case mark != 0: // StartServer clears the mark.
 		return s.setNeedsRepair(false)
 	case s.isMetadataServer():
-		return replayRedoLog(s.disk)
-	default:
-		return trimStaleChunks(s.disk)
+		if err := replayRedoLog(s.disk); err != nil {
+			return err
+		}
 	}
+	return recoverLocally(s.index, s.disk)
 }
 
 func (s *restartableServer) storeRecord(record bootRecord) error {

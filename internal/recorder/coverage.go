@@ -12,6 +12,7 @@ const Coverage report.CoverageKind = "faults"
 var coverageTexts = map[string]string{
 	ServerRestart: "executions in which a server restarts",
 	IOError:       "executions in which a disk call fails",
+	ServerLoss:    "executions whose crashes destroy a server",
 	RankKill:      "executions in which a rank is killed",
 }
 

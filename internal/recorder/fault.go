@@ -27,6 +27,9 @@ const (
 	AllKinds      = ServerRestart + "," + IOError + "," + RankKill
 )
 
+// ServerLoss is the ServerRestart that never ends: a crash also destroys a server's disk.
+const ServerLoss = "server-loss"
+
 // Fault is one fault at one position of the baseline. The zero value is none.
 type Fault struct {
 	Kind string
@@ -52,6 +55,8 @@ type Execution struct {
 	// and collective calls of each rank.
 	DiskCalls  []DiskCall
 	SendCounts []int
+	// ExpendableServers is record.Job.ExpendableServers.
+	ExpendableServers []int
 }
 
 // RecordFunction records a job on new servers. Its first call must be that for the baseline, with the zero Fault.
@@ -106,6 +111,9 @@ func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error)
 	}
 	if slices.Contains(kinds, ServerRestart) && len(baseline.SendCounts) > 1 {
 		list.addLostResponses(baseline.Trace)
+	}
+	for index := 0; slices.Contains(kinds, ServerRestart) && index < len(baseline.ExpendableServers); index++ {
+		list.Faults = append(list.Faults, Fault{Kind: ServerLoss, Process: baseline.ExpendableServers[index]})
 	}
 	for rank := 0; slices.Contains(kinds, RankKill) && rank < len(baseline.SendCounts); rank++ {
 		for position := range baseline.SendCounts[rank] {

@@ -61,6 +61,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		if fault.Kind == "" {
 			exchangeLimit = exchangeLimitFactor*r.profile.exchangeCount + exchangeLimitMargin
 		}
+		r.fault.execution.ExpendableServers = job.ExpendableServers
 		r.removeFailedCalls()
 		r.trace.Workload = job.Workload
 		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.
@@ -78,6 +79,9 @@ func (r *recorder) runJobWithFault(ctx context.Context, job Job) error {
 		return nil
 	case err != nil && r.fault.hasHappened:
 		return fmt.Errorf("if %s: %w", r.trace.Execution.Description, err)
+	case err == nil && r.fault.Kind == faults.ServerLoss:
+		description := r.beginFault("the crash destroys "+r.trace.Servers[r.fault.Process].Name, trace.None)
+		r.addFaultMark(int32(r.fault.Process), trace.None, trace.ServerLoss, description)
 	case err == nil && r.fault.Kind != "" && !r.fault.hasHappened:
 		return errors.New("the job is not deterministic: an execution has not reached the position of its fault")
 	}

@@ -52,6 +52,8 @@ type Job struct {
 	Faults string
 	// StartRestartableServers, if not nil, returns new servers for the executions with faults, in place of the usual ones.
 	StartRestartableServers func() ([]Endpoint, error)
+	// ExpendableServers are those whose loss the system tolerates. Each gets an execution with a trace.ServerLoss.
+	ExpendableServers []int
 	// RunNextJob, if not nil, follows the ranks of each execution with a fault, as a new client of the running servers.
 	// It receives their calls, and must succeed.
 	RunNextJob func(rank Rank, earlierCalls []Call) error

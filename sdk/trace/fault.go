@@ -15,6 +15,8 @@ const (
 	// PowerLoss restarts a server on a crash image. The server's disk calls from the Mark to its next Syncfs replace
 	// the disk's content with that image, and form one micro-operation.
 	PowerLoss = "power loss"
+	// ServerLoss means that each crash of the execution, before the Mark too, also destroys the server's disk.
+	ServerLoss = "server loss"
 	// DiskError makes the disk call at Site return an error.
 	DiskError = "disk error"
 	RankKill  = "rank kill"
@@ -47,4 +49,6 @@ func (t *Trace) FindFaultMark(names ...string) int32 {
 }
 
 // FindFault returns the index of the event at which the fault of the execution happens, or None.
-func (t *Trace) FindFault() int32 { return t.FindFaultMark(ServerKill, PowerLoss, DiskError, RankKill) }
+func (t *Trace) FindFault() int32 {
+	return t.FindFaultMark(ServerKill, PowerLoss, ServerLoss, DiskError, RankKill)
+}

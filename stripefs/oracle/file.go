@@ -127,6 +127,9 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		if err == nil {
 			err = judge{history: h, context: context}.checkLinearization(file, handle, offset, recovered)
 		}
+		if err == nil && (stripefs.ToleratesLostStorageServer || hasFailover()) {
+			err = checkCopies(context, file, handle, offset, recovered)
+		}
 		return wrapError(err, damageUnreadable, file.path)
 	})
 }

@@ -37,6 +37,9 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 	if len(t.Servers) != stripefs.ServerCount {
 		return task.Program{}, errors.New("the trace was not recorded on stripefs: it has a different number of servers")
 	}
+	if loss := t.FindFaultMark(trace.ServerLoss); loss != trace.None {
+		return buildLostServerProgram(t, int(t.Events[loss].Process))
+	}
 	if t.FindFault() != trace.None || t.FindFaultMark(trace.NextJob) != trace.None {
 		return buildFaultProgram(t, selected)
 	}

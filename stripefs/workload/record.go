@@ -123,5 +123,8 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
 	job.StartRestartableServers = func() ([]record.Endpoint, error) { return startCluster(servers, stripefs.StartRestartableServer) }
+	for server := stripefs.MetadataServerCount; stripefs.ToleratesLostStorageServer && server < stripefs.ServerCount; server++ {
+		job.ExpendableServers = append(job.ExpendableServers, server)
+	}
 	return record.RecordExecutions(ctx, endpoints, startServers, job, source.ExecutionLimit)
 }

@@ -27,6 +27,7 @@ func ListDesigns() []Design {
 		metadataLog,
 		blockChecksums,
 		mirroring,
+		buddyMirroring,
 		backgroundCollector,
 		clientCache,
 		batchedSizes,

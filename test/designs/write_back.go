@@ -9,6 +9,7 @@ const (
 	clientFile     = "stripefs/client.go"
 	clientDataFile = "stripefs/client_data.go"
 	sessionFile    = "stripefs/session.go"
+	objectsFile    = "stripefs/backup_objects.go"
 	batchFile      = "stripefs/metadata_batch.go"
 )
 
@@ -50,6 +51,15 @@ var batchedSizes = Design{
 	Name: "batched-sizes", Description: "metadata servers keep the size of a file in memory until it is synced",
 	Edits: []overlay.Edit{
 		addSource(batchFile),
+		{File: objectsFile, Old: "type objectState struct {", New: "type objectState struct {\nPendingSize int64\nHasPendingSize bool"},
+		{
+			File: objectsFile, Function: "exportObject", Old: "object.IsTruncating,",
+			New: "object.PendingSize, object.HasPendingSize = state.pendingSize, state.hasPendingSize\nobject.IsTruncating,",
+		},
+		{
+			File: objectsFile, Function: "importObject", Old: "state.isTruncating,",
+			New: "state.sizeBatch = sizeBatch{object.PendingSize, object.HasPendingSize}\nstate.isTruncating,",
+		},
 		{File: inodeFile, Old: "type inodeState struct {", New: "type inodeState struct {\nsizeBatch"},
 		{File: inodeFile, Function: "handleInodeRequest", Old: "readSize(s.disk, in.ID)", New: "s.getCurrentSize(in.ID)"},
 		{File: inodeFile, Function: "extendSize", Old: "return s.writeSize(in.ID, in.Offset, state)", New: "state.deferSize(in.Offset)\nreturn nil"},

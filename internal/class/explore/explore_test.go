@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/graphtest"
 )
@@ -94,6 +95,10 @@ func (r *randomRun) writeRandomly() {
 		func() error { r.context.RaiseMaximum("maximum", "", offset); return nil },
 	}
 	r.absorbResult(nil, writes[r.random.IntN(len(writes))]())
+	for range max(0, r.seed%4-1) {
+		source, _, _ := r.drawCall()
+		r.absorbResult(nil, disk.CopyFile(r.context.GetDisk(int(source.Process)), source.Path, d, call.Path))
+	}
 }
 
 // The kinds of queries, of which recovery may make only the cached ones.

@@ -125,7 +125,13 @@ func (r *resolver) resolveLength(c *content, x extent, layers []*editLayer) {
 	r.lengthCases.AreSeparated = c.hasLongHistory()
 	addAssignments(r.table, &r.lengthCases, x.clipSize(c.initial.Size), r.lengthChanges)
 	for layer := range iterateFamilies(r.table, layers, x) {
-		applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
+		if layer.source == nil {
+			applyLayer(r.table, &r.lengthCases, &r.lengths, layer, x, editLength)
+			continue
+		}
+		nested := r.newNestedResolver()
+		nested.resolveLength(layer.source, x, layer.source.layers)
+		applyCopy(r.table, &r.lengthCases, &r.lengths, nested.lengthCases.Build(r.table), layer.getUnion())
 	}
 }
 
@@ -204,7 +210,11 @@ func (r *resolver) resolveBytes(c *content, x extent) *branch.Variable[string] {
 		}
 	}
 	for layer := range iterateFamilies(r.table, c.layers[trimCount:], x) {
-		applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
+		if layer.source == nil {
+			applyLayer(r.table, cases, &r.bytes, layer, x, editBytes)
+		} else {
+			applyCopy(r.table, cases, &r.bytes, r.newNestedResolver().getBytes(layer.source, x), layer.getUnion())
+		}
 	}
 	return cases.Build(r.table)
 }
@@ -214,11 +224,12 @@ var wholeFile = extent{0, 1 << 62}
 
 func (r *resolver) getSize(c *content) int64 {
 	r.engine.RecordRead(&c.version)
+	c, local := c.getLocalBase()
 	if c.size == nil {
 		r.resolveLength(c, wholeFile, c.layers)
 		c.size = r.lengthCases.Build(r.table)
 	}
-	return editLength(c.size.Read(r.engine), c.local, wholeFile)
+	return editLength(c.size.Read(r.engine), local, wholeFile)
 }
 
 // getBytes returns the cached result of resolveBytes.
@@ -261,6 +272,7 @@ func (r *resolver) readExtent(c *content, x extent) string {
 // readAt reads one sector at a time, so that each sector is a separate decision.
 func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 	r.engine.RecordRead(&c.version)
+	base, local := c.getLocalBase()
 	position, end := offset, offset+int64(len(buffer))
 	for isFirstWholeSector := true; position < end; {
 		if isFirstWholeSector && position%c.sectorSize == 0 {
@@ -269,7 +281,7 @@ func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 			continue
 		}
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
-		r.latestRead.Data = editBytes(r.readExtent(c, x), c.local, x)
+		r.latestRead.Data = editBytes(r.readExtent(base, x), local, x)
 		position += int64(copy(buffer[position-offset:], r.latestRead.Data))
 		if position < x.end {
 			break

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,8 @@ type edit struct {
 	isTrim bool
 	offset int64
 	data   string
+	// source, unless nil, replaces the whole file. Only the first edit of a run has one, and none in a layer.
+	source *content
 }
 
 func (e edit) coversExtent(x extent) bool {
@@ -60,6 +63,8 @@ type editGroup struct {
 // editLayer is all that one task does to a file. Its groups have disjoint conditions.
 type editLayer struct {
 	groups []editGroup
+	// source, unless nil, replaces the file where the only one of unions holds. The layer then has no groups.
+	source *content
 	// unions[i] is the union of the conditions of groups[:i].
 	unions []guard.Guard
 	// isTrimOnly means that each group is one trim. The groups are then sorted by offset.
@@ -128,8 +133,9 @@ func applyLayer[T comparable](
 
 // editLog is the branch.Location of a file's content.
 type editLog struct {
-	version branch.Version
-	layers  []*editLayer
+	version  branch.Version
+	layers   []*editLayer
+	snapshot *content
 	// size and extents cache what the layers give.
 	size    *branch.Variable[int64]
 	extents map[extent]*branch.Variable[string]
@@ -162,7 +168,7 @@ func (l *editLog) EndRun(runIndex int, path guard.Guard) {
 	}
 	var key xxh3.Uint128
 	for _, e := range edits {
-		key = xxh3.Hash128(fmt.Append(nil, key, e.isTrim, e.offset, xxh3.HashString128(e.data)))
+		key = xxh3.Hash128(fmt.Append(nil, key, unsafe.Pointer(e.source), e.isTrim, e.offset, xxh3.HashString128(e.data)))
 	}
 	if l.sequences == nil {
 		l.sequences = map[xxh3.Uint128][]edit{}
@@ -179,10 +185,16 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 	if len(keys) == 0 {
 		return
 	}
+	l.size, l.extents, l.lengths, l.finalRanges, l.latestBytes, l.snapshot = nil, nil, nil, nil, nil, nil
 	layer := &editLayer{isTrimOnly: true, written: extent{wholeFile.end, 0}, unions: []guard.Guard{guard.False}}
 	for index, key := range keys {
-		edits := sequences[key]
-		layer.groups = append(layer.groups, editGroup{edits, guards[index]})
+		layer.groups = append(layer.groups, editGroup{sequences[key], guards[index]})
+	}
+	if layer.groups = l.addCopyLayers(table, condition, layer.groups); len(layer.groups) == 0 {
+		return
+	}
+	for _, group := range layer.groups {
+		edits := group.edits
 		layer.isTrimOnly = layer.isTrimOnly && len(edits) == 1 && edits[0].isTrim
 		for _, e := range edits {
 			layer.written = extent{min(layer.written.start, e.offset), max(layer.written.end, e.offset+int64(len(e.data)))}
@@ -200,5 +212,4 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 		layer.unions = append(layer.unions, table.FoldAtoms(condition, union))
 	}
 	l.addLayer(table, layer)
-	l.size, l.extents, l.lengths, l.finalRanges, l.latestBytes = nil, nil, nil, nil, nil
 }

@@ -25,6 +25,9 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 	event := &t.Events[index]
 	cause := &faultCause{description: string(event.Data)}
 	switch failed := findFailedCall(t, index); {
+	case event.Name == trace.ServerLoss:
+		cause.condition = "a server is lost in the crash"
+		cause.fix = "Change and sync every copy before the call returns, and let recovery and reads use any one of them."
 	case event.Name == trace.RankKill:
 		cause.condition = "a rank is killed"
 		if call := getEventCall(t, index); call != nil && layer == task.Filesystem {
