@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
@@ -46,5 +47,22 @@ func TestFailedAuditOfAFixTrialEndsItsJob(t *testing.T) {
 		if result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/correct"), join))(t); result.Error != expected {
 			t.Errorf("the error is %q, expected %q", result.Error, expected)
 		}
+	}
+}
+
+func TestSuiteSearchesFaultsOnlyAfterItsOtherWorkloadsPass(t *testing.T) {
+	spec := job.Spec{Options: job.Options{Suite: suite.Quick}}
+	join := *executeSuiteRoot(spec).Join
+	started := testutil.RequireValue(dispatchUnit(t.Context(), spec, join, nil))(t)
+	if expected := suite.GetFaultSuite(suite.Quick).GetWorkloadCount(); len(started.Children) != expected {
+		t.Errorf("the join has %d children, expected %d", len(started.Children), expected)
+	}
+	join.Blobs = append(join.Blobs, spec.Trace)
+	skipped := testutil.RequireValue(dispatchUnit(t.Context(), spec, join, nil))(t)
+	if len(skipped.Children) > 0 || !skipped.Summary.Coverage.HasKind(report.SkippedScenarios) {
+		t.Errorf("the result after a failure is %+v, expected only coverage that keeps the suite from passing", skipped)
+	}
+	if spec.Options.Faults = "none"; executeSuiteRoot(spec).Join != nil {
+		t.Error("--faults none has a unit for faults")
 	}
 }

@@ -1,0 +1,61 @@
+# Faults while the job continues
+
+## Problem
+
+A build with four bugs on error paths passed the quick suite, and stripefs lost acknowledged data when one server restarted. No
+execution had a failed call. A prototype showed that one fault per call site misses one of the four bugs, so the positions must be exhaustive.
+
+## A power loss inside a trace
+
+| option | result |
+|---|---|
+| start the trace at the restart, with the crash image as its setup | the other servers' unsynced calls need the prefix, and its cuts would then see data from their future |
+| delete the lost calls from the prefix | a torn write, or a size without its data, is no sequence of calls |
+| append the calls that turn the live disk into the image | a crash between them gives images that no disk can have |
+| **those calls as one micro-operation, between two `syncfs`** | every state is a real one, and no engine, counter or stored format changes |
+
+The micro-operation was first ordered like a `setxattr`. On the models that order names per entry, its several effects on one inode
+gave it an edge to itself in place of the one from its event. The audit found that in 3 of 116 workloads.
+
+## The oracle
+
+A failed call is an update that starts and never becomes durable. It may not know its objects, so `failed_calls.go` resolves its paths
+against the history, and adds one update per candidate.
+
+- Linux lets a sync succeed after one that has reported the loss. That was rejected: it would accept `loss-reported-once`,
+  `inode-clean-before-sync` and `directory-clean-after-error`.
+- The first oracle had two false findings. A restart can undo a call in progress, whose repetition gets a new ID or renames another
+  file. A crash state may show such an attempt. The next job may not, or a rename that runs twice would pass.
+- A short write first ended in the middle of its bytes. That broke the atomicity of a sector, on which the model lets a server rely.
+- Restarts in the seed's schedule missed `rename-not-cached`: no rank had reused the name before the request was resent. So a lost
+  connection is noticed after 50 ms, and each response is also lost after the other ranks have overtaken it.
+
+## Cost
+
+Sharing prefixes was the plan, and is done only for the enumeration: one graph per server gives the images at all its positions. The
+table is a profile of 540 executions of 9 workloads, on one core.
+
+| step | seconds |
+|---|---|
+| list the faults | 0.06 |
+| record | 2.42 |
+| build the graph and the oracle | 0.27 |
+| explore all states | 0.66 |
+| explore only the cuts after the fault | 0.55 |
+| replay one whole image | 0.17 |
+
+Omitting the shared cuts would gain 3%, and was not built. The prefix of a recording cannot be shared: servers and ranks are Go
+coroutines with arbitrary memory, and a Go process cannot fork. That would at most halve the time, since each fault has a suffix of its own.
+So the cost is quadratic in the length of a workload, and the suites use short ones. These reductions are exact:
+
+- Restarts with one image, and only the server's own disk calls between them, are one fault. A kill replaces a power loss with the same image.
+- Executions that differ only in the description of the fault, as `EIO` and `ENOSPC` often do, are evaluated once per unit.
+- Only the first execution of a unit with a given finding gets a job with witnesses and an audit. The others are counted in the target.
+
+The quick suite has 116 workloads with 22,990 faults. They took 224 core-seconds on a loaded machine
+(`go test ./test/mutants -run SurvivesEveryFault -fault-suite quick -v`), before short writes were limited to sector boundaries.
+
+## Go programs
+
+Workers cannot start a program, so `record` stores an execution per fault. A program with its own check enters its sandbox each time:
+the 273 executions of `examples/gorestart` took 93 core-seconds to record.
