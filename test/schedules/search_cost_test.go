@@ -65,8 +65,8 @@ def run(io, rank):
         io.create("/%d/%d.tmp" % (step, rank))
         io.rename("/%d/%d.tmp" % (step, rank), "/%d/%d" % (step, rank))
 `
-	if count := countClasses(t, source); count != 2 {
-		t.Errorf("the search has %d classes, expected that of the first execution and the merged one", count)
+	if count := countClasses(t, source); count != 1 {
+		t.Errorf("the search has %d classes, expected 1", count)
 	}
 }
 

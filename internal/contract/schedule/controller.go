@@ -45,7 +45,8 @@ type phase struct {
 	steps  []transition
 	nodes  []node
 	// counters has the number of increments of each location.
-	counters map[uint64]int64
+	counters         map[uint64]int64
+	requestedFilters []string
 	// timeouts has a point for each wait that could have timed out.
 	timeouts []Point
 	// exploredNode, unless zero, is the Task.Node of nodes[exploredDepth].
@@ -317,5 +318,7 @@ func (c *Controller) ReviseLastAccesses(revise func(*Step)) {
 // GetTask returns the argument of NewController.
 func (c *Controller) GetTask() Task { return c.task }
 
-// RequestFilter adds filter to Result.Filters.
-func (c *Controller) RequestFilter(filter string) { c.filters = append(c.filters, filter) }
+// RequestFilter asks for another element of Reductions.Filters.
+func (c *Controller) RequestFilter(filter string) {
+	c.requestedFilters = append(c.requestedFilters, filter)
+}

@@ -175,7 +175,7 @@ func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 // after it: the first of each rank but that of later.
 func (o order) listWakers(earlier, start, later int, accesses []Access) (indexes []int) {
 	isSeen := make([]bool, len(o[later].clock))
-	isSeen[o[later].rank], accesses = true, slices.Clone(accesses)
+	isSeen[o[later].rank], accesses = true, compactAccesses(accesses)
 	for index := earlier; index < len(o); index++ {
 		if o.happensBefore(earlier, index) {
 			raiseThresholds(accesses, o[index].Accesses)

@@ -35,7 +35,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 			result.Explored = append(result.Explored, ExploredBranch{ended.exploredNode, block})
 		}
 	}
-	if c.isRedundant || slices.Contains(slices.Collect(maps.Values(c.isMergeable)), false) {
+	if c.isRedundant || c.changesReductions() {
 		return result, nil
 	}
 	result.Signature = HashBytes(strconv.AppendBool(c.signature[:], c.isRelaxed))
@@ -49,7 +49,14 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	}
 	order(c.steps).computeRaces(len(c.ranks))
 	c.isRelaxed = order(c.steps).mergeCopies(c.isMergeable) || c.isRelaxed || c.hasCounterRead()
-	if c.task.Sample == nil {
+	maps.DeleteFunc(c.isMergeable, func(key uint64, isMergeable bool) bool {
+		_, isKnown := c.task.IsMerged[key]
+		return isMergeable && (isKnown || !c.task.MayReduce || c.task.IsExact)
+	})
+	if c.task.MayReduce && slices.ContainsFunc(c.steps, func(step transition) bool { return len(step.races) > 0 }) {
+		c.filters = append(c.filters, c.requestedFilters...)
+	}
+	if c.task.Sample == nil && !c.changesReductions() {
 		c.result.Reversals = c.listReversals(c.mergeBlocks())
 	}
 	if c.task.IsBounded {
@@ -63,6 +70,8 @@ func (c *Controller) endPhase(hasBarrier bool) {
 		c.shared.addPhase(c.steps, c.task.HasOneJournal)
 	}
 }
+
+func (c *Controller) changesReductions() bool { return len(c.isMergeable)+len(c.filters) > 0 }
 
 // HasFollowedTask reports whether the execution has reached each branch of its task. A deterministic program has.
 func (c *Controller) HasFollowedTask() bool { return len(c.branches) == 0 || c.isAborted }
@@ -107,12 +116,16 @@ func (p *phase) mergeBlocks() order {
 	return blocks
 }
 
+// wakerCache holds results of listWakers, which the iterations of one loop have in common.
+type wakerCache map[[3]int][]int
+
 func (p *phase) listReversals(transitions order) (reversals []Reversal) {
+	cache := wakerCache{}
 	for later := range transitions {
 		for _, earlier := range transitions[later].races {
 			depth := transitions[earlier].node
 			start := &p.nodes[depth]
-			for _, initials := range p.listAlternatives(transitions, earlier, later) {
+			for _, initials := range p.listAlternatives(transitions, earlier, later, cache) {
 				reversals = append(reversals, Reversal{
 					Depth: depth, Executed: Block{Rank: start.Rank, Accesses: compactAccesses(start.Accesses)},
 					Initials: initials, IsUnfair: start.options[transitions[later].rank].hasYielded,
@@ -124,7 +137,7 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 }
 
 // listAlternatives returns sets of ranks. One of each must run at the node of earlier to reverse a race.
-func (p *phase) listAlternatives(transitions order, earlier, later int) (sets [][]int) {
+func (p *phase) listAlternatives(transitions order, earlier, later int, cache wakerCache) (sets [][]int) {
 	n, rank := &p.nodes[transitions[earlier].node], transitions[later].rank
 	racing, waitStart := n.options[rank], earlier
 	// The reversal repeats each idle iteration that does not happen after earlier, so its rank needs another waker.
@@ -137,7 +150,11 @@ func (p *phase) listAlternatives(transitions order, earlier, later int) (sets []
 	}
 	var wakers []int
 	if racing.wait != nil {
-		wakers = transitions.listWakers(earlier, waitStart, later, racing.wait.accesses)
+		key := [3]int{earlier, waitStart, rank}
+		if _, isCached := cache[key]; !isCached {
+			cache[key] = slices.Clip(transitions.listWakers(earlier, waitStart, later, racing.wait.accesses))
+		}
+		wakers = cache[key]
 	}
 	if racing.wait == nil || len(wakers) > 0 && wakers[0] < later {
 		sets = n.selectInitials(transitions, earlier, later)

@@ -86,7 +86,7 @@ func (s *Search) RequireOneJournal() {
 func (s *Search) resetFrontier() {
 	s.Generation++
 	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead
-	s.addTask(Task{})
+	s.addTask(Task{MayReduce: true})
 	s.addTask(Task{IsBounded: true})
 }
 
@@ -212,21 +212,13 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	return isNew
 }
 
-// updateReductions reports whether result changes s.Reductions. Only the first execution of a search adds any, because
-// a later restart would discard much work.
+// updateReductions reports whether result changes s.Reductions.
 func (s *Search) updateReductions(result Result) bool {
-	hasRace := func(phase PhaseResult) bool { return len(phase.Reversals) > 0 }
-	mayAdd := len(result.Task.Branches) == 0 && !result.Task.IsBounded && slices.ContainsFunc(result.Phases, hasRace)
-	changes := maps.Clone(result.IsMergeable)
-	maps.DeleteFunc(changes, func(key uint64, isMergeable bool) bool {
-		_, isKnown := s.IsMerged[key]
-		return isMergeable && (isKnown || !mayAdd || s.IsExact)
-	})
-	if len(changes) == 0 && (!mayAdd || len(result.Filters) == 0) {
+	if len(result.IsMergeable)+len(result.Filters) == 0 {
 		return false
 	}
 	s.IsMerged = maps.Collect(maps.All(s.IsMerged)) // Tasks share the old map.
-	maps.Copy(s.IsMerged, changes)
+	maps.Copy(s.IsMerged, result.IsMergeable)
 	s.Filters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Filters, result.Filters))))
 	return true
 }

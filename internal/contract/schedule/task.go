@@ -25,6 +25,8 @@ type Task struct {
 	// Loops is what earlier executions have shown, by the caller's ID of each loop.
 	Loops map[uint64]Loop `cbor:",omitempty"`
 	Reductions
+	// MayReduce lets the result add reductions. Only the first task has it, because a later restart discards much work.
+	MayReduce bool `cbor:",omitempty"`
 	// Generation counts the restarts of the search.
 	Generation int `cbor:",omitempty"`
 }
@@ -89,10 +91,9 @@ type Result struct {
 	Explored  []ExploredBranch
 	StepCount int
 	Loops     map[uint64]Loop
-	// IsMergeable has the idempotence keys of racing steps, and with false the merged ones whose order has mattered.
+	// IsMergeable and Filters are the changes to Task.Reductions. With any, the execution is no class.
 	IsMergeable map[uint64]bool
-	// Filters are those that the execution could have used beyond the ones of its task.
-	Filters []string
+	Filters     []string
 	// IsRelaxed means that the order of the class omits conflicts, so it can permit a crash that no schedule has.
 	IsRelaxed bool
 }
