@@ -163,6 +163,7 @@ func (s *stepper) endStep(rank *tracedRank) {
 		}
 	}
 	if s.controller != nil {
+		step.Site = xxh3.HashStringSeed(last.Name, uint64(last.Site.Line))
 		s.controller.AddStep(step)
 	}
 }

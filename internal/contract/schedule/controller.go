@@ -15,9 +15,10 @@ type Controller struct {
 	phases     []*phase
 	// phase is the last element of phases.
 	*phase
-	ranks     []rankState
-	stepCount int
-	loops     map[uint64]Loop
+	ranks      []rankState
+	stepCount  int
+	siteCounts map[uint64]int
+	loops      map[uint64]Loop
 	// filters, isMergeable and isRelaxed are those of the Result.
 	filters     []string
 	isMergeable map[uint64]bool
@@ -96,7 +97,7 @@ func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) 
 // NewController returns the controller of an execution of task.
 func NewController(task Task, rankCount int) *Controller {
 	c := &Controller{task: task, branches: task.Branches, ranks: make([]rankState, rankCount), loops: map[uint64]Loop{}}
-	c.hasPolled, c.isMergeable = make([]bool, rankCount), map[uint64]bool{}
+	c.hasPolled, c.isMergeable, c.siteCounts = make([]bool, rankCount), map[uint64]bool{}, map[uint64]int{}
 	if task.Sample != nil {
 		c.priorities = newPriorityScheduler(*task.Sample, rankCount)
 	}
@@ -170,6 +171,8 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		c.hasPolled[last.Rank] = c.hasPolled[last.Rank] || c.ranks[last.Rank].wait != nil
 		// A woken rank that runs at once can find its next wait idle, which saves the reversal of that race.
 		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
+		case c.task.IsBounded && wokenRank != none:
+			firstRank = wokenRank
 		case c.task.IsBounded:
 		case wokenRank != none && !c.hasPolled[last.Rank]: // It would run ahead of the waits.
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank+1)
@@ -289,8 +292,12 @@ func (c *Controller) AddStep(step Step) {
 	state.steps, c.steps = append(state.steps, len(c.steps)), append(c.steps, added)
 	c.numberIncrements(step.Accesses)
 	c.addAccesses(&c.steps[len(c.steps)-1])
+	if len(step.Accesses) > 0 {
+		c.siteCounts[step.Site]++
+	}
 	if c.stepCount++; c.priorities != nil {
 		c.priorities.countStep(last.Rank, c.stepCount)
+		c.priorities.interleaveRanks(last.Rank, step, c.siteCounts[step.Site])
 	}
 }
 

@@ -138,6 +138,10 @@ func (o order) computeRaces(rankCount int) {
 // in a block that can continue in the reversal, because it ends with a wait.
 func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 	isSeen := make([]bool, len(o[later].clock))
+	// Any increment could replace that of earlier, so only the transitions that later depends on reverse such a race.
+	needsDependence := slices.ContainsFunc(o[earlier].Accesses, func(access Access) bool {
+		return isIncrement(access) && slices.ContainsFunc(o[later].Accesses, access.conflictsWith)
+	})
 	addFirstTransition := func(index int) {
 		isSeen[o[index].rank] = true
 		for rank, value := range o[index].clock {
@@ -150,7 +154,7 @@ func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 		}) {
 			return
 		}
-		if index == later || !o.happensBefore(earlier, index) {
+		if index == later || !o.happensBefore(earlier, index) && (!needsDependence || o.happensBefore(index, later)) {
 			ranks = append(ranks, o[index].rank)
 		}
 	}

@@ -22,7 +22,7 @@ type OrderedStep struct {
 
 // Finish ends the execution. It returns an element for each step if the execution is a class.
 func (c *Controller) Finish() (Result, []OrderedStep) {
-	result := Result{Task: c.task, StepCount: c.stepCount, Loops: c.loops}
+	result := Result{Task: c.task, StepCount: c.stepCount, SiteCounts: c.siteCounts, Loops: c.loops}
 	if c.isAborted {
 		return result, nil
 	}

@@ -29,8 +29,9 @@ type Search struct {
 	Lead int
 	// IsDeepening is whether the bounded search has begun.
 	IsDeepening bool
-	// StepCount is the highest Result.StepCount of a class.
+	// StepCount and SiteCounts have the highest values in the Result of a class.
 	StepCount   int
+	SiteCounts  map[uint64]int
 	IsSampling  bool
 	SampleCount uint64
 }
@@ -62,7 +63,7 @@ type Bound struct {
 
 // NewSearch returns a search that has explored nothing. seed affects only the tasks after BeginSampling.
 func NewSearch(seed uint64) *Search {
-	s := &Search{Seed: seed, Classes: map[Hash]bool{}, Loops: map[uint64]Loop{}}
+	s := &Search{Seed: seed, Classes: map[Hash]bool{}, Loops: map[uint64]Loop{}, SiteCounts: map[uint64]int{}}
 	s.resetFrontier()
 	return s
 }
@@ -126,8 +127,7 @@ func (s *Search) TakeTasks() (tasks []Task) {
 	case s.GetBound().IsComplete:
 	case s.IsSampling:
 		for range roundSize {
-			s.SampleCount++
-			tasks = append(tasks, Task{Sample: &Sample{Seed: s.Seed, Index: s.SampleCount, StepCount: s.StepCount}})
+			tasks = append(tasks, Task{Sample: s.takeSample()})
 		}
 	case s.Lead < 0 || openLevel == len(s.Levels):
 		tasks = s.Levels[unboundedLevel].takeRound()
@@ -175,6 +175,9 @@ func (s *Search) HasClass(result Result) bool {
 func (s *Search) AddResult(result Result) (isNew bool) {
 	if isNew = !s.HasClass(result); isNew {
 		s.Classes[result.Signature], s.StepCount = true, max(s.StepCount, result.StepCount)
+		for site, count := range result.SiteCounts {
+			s.SiteCounts[site] = max(s.SiteCounts[site], count)
+		}
 	}
 	if result.Task.Sample != nil || result.Task.Generation != s.Generation {
 		return isNew

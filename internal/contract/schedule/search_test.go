@@ -91,7 +91,7 @@ func (m machine) isBlocked(p program, rank int) bool {
 // compareWithEnumeration checks each bound that the search states. prepareRound is called before each round.
 func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	taskCount, classCount := 0, 0
-	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 30570, 63489, 102828, 209123, 306400} // Regression seeds.
+	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 30570, 63489, 73245, 102828, 209123, 306400} // Regression seeds.
 	for index := range *programCount {
 		seeds = append(seeds, *firstSeed+index)
 	}

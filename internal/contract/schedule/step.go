@@ -30,6 +30,8 @@ type Access struct {
 // Step is an atomic action of one rank.
 type Step struct {
 	Accesses []Access
+	// Site identifies the call in the program's source.
+	Site uint64
 	// Effect identifies all that a crash can expose of the step, apart from its rank. It is zero for a read.
 	Effect Hash
 	// The effect is durable once each of ChangedObjects has been the SyncedObject of a later step. No object is 0.

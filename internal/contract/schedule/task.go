@@ -91,6 +91,8 @@ type Result struct {
 	Explored  []ExploredBranch
 	StepCount int
 	Loops     map[uint64]Loop
+	// SiteCounts has the number of steps with accesses at each Step.Site.
+	SiteCounts map[uint64]int
 	// IsMergeable and Filters are the changes to Task.Reductions. With any, the execution is no class.
 	IsMergeable map[uint64]bool
 	Filters     []string
