@@ -8,11 +8,10 @@ import (
 
 // GetVerdict returns the verdict of a job under the accepted risks, which can change only report.VerdictFailed.
 func (r Risks) GetVerdict(jobReport report.Report) report.Verdict {
-	isUnaccepted := func(c report.Contribution) bool { return !r.unexpired.ImpliesAll(c.Assumptions) }
 	switch verdict := jobReport.GetVerdict(); {
 	case verdict != report.VerdictFailed || len(jobReport.Findings) == 0 || r.HasUnacceptedFinding(jobReport):
 		return verdict
-	case !jobReport.IsFullyEvaluated() || slices.ContainsFunc(jobReport.Contributions, isUnaccepted):
+	case !jobReport.IsFullyEvaluated() || r.HasUnacceptedContribution(jobReport):
 		return report.VerdictUnknown
 	}
 	return report.VerdictAccepted
@@ -22,4 +21,9 @@ func (r Risks) GetVerdict(jobReport report.Report) report.Verdict {
 // only grow, so a true result is final.
 func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
 	return slices.ContainsFunc(jobReport.Findings, func(finding report.Finding) bool { return !r.AcceptsFinding(finding) })
+}
+
+// HasUnacceptedContribution reports whether a job needs an assumption that is not accepted, and that no finding lists.
+func (r Risks) HasUnacceptedContribution(jobReport report.Report) bool {
+	return slices.ContainsFunc(jobReport.Contributions, func(c report.Contribution) bool { return !r.unexpired.ImpliesAll(c.Assumptions) })
 }
