@@ -38,7 +38,8 @@ func CompleteAssumptions(
 			return s.solver.Solve(f, max(1, s.getRemainingWork()), nil) != guard.Unsatisfiable
 		}
 		hasFile := func(other task.Failure) bool { return other.File == leaf.Failure.File }
-		if !slices.ContainsFunc(reached, hasFile) && isSatisfiable(class) {
+		isUnnamed := len(rules.ListMissing(s.DescribeEdges(nil, []task.Failure{*leaf.Failure}))) > 0
+		if isUnnamed && !slices.ContainsFunc(reached, hasFile) && isSatisfiable(class) {
 			reached = append(reached, *leaf.Failure)
 		}
 		if violations := s.testViolation(leaf.Guard, rules); isSatisfiable(table.And(class, violations.Not())) {
@@ -53,6 +54,12 @@ func CompleteAssumptions(
 	}
 	proof.Assumptions = rules.ListMissing(s.DescribeEdges(s.edges, reached))
 	return proof
+}
+
+// triggerKey is equal for the triggers of which only the nearest is atomic with a later call.
+type triggerKey struct {
+	process int32
+	path    string
 }
 
 // testViolation returns the crashes that violate an edge of rules between the literals of class.
@@ -70,13 +77,13 @@ func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) gu
 	var violations []guard.Guard
 	for _, selected := range rules.SelectOperations(values, false) {
 		for _, requiredIndex := range selected.Required {
-			required, hasTrigger, triggers := operations[requiredIndex], map[int32]bool{}, []guard.Guard(nil)
+			required, hasTrigger, triggers := operations[requiredIndex], map[triggerKey]bool{}, []guard.Guard(nil)
 			for _, index := range slices.Backward(selected.Triggers) {
-				trigger := operations[index]
-				if s.GetRelation(finding.Edge{Required: required, Trigger: trigger}) != selected.Relation || hasTrigger[trigger.Process] {
+				trigger, key := operations[index], triggerKey{operations[index].Process, values[index].Path}
+				if s.GetRelation(finding.Edge{Required: required, Trigger: trigger}) != selected.Relation || hasTrigger[key] {
 					continue
 				}
-				hasTrigger[trigger.Process] = selected.Relation == assumption.AtomicWith
+				hasTrigger[key] = selected.Relation == assumption.AtomicWith
 				if triggers = append(triggers, s.listLiterals(present[trigger])...); len(trigger.Nodes) == 0 {
 					triggers = append(triggers, guard.True)
 				}

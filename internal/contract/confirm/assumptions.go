@@ -5,7 +5,12 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/sdk/task"
 )
+
+// proofStepBudget limits the proof that assumptions leave no failing pair, to about a second.
+const proofStepBudget = 20_000_000
 
 // CompleteAssumptions returns what Servers.ListAssumptions lacks to exclude suspect, which must be resolved.
 func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) {
@@ -26,22 +31,26 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) 
 	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules), nil
 }
 
-// completeRestartAssumptions reproduces the pairs that the assumptions leave, because only a recorded restart yields further ones.
+// completeRestartAssumptions reproduces the pairs that the assumptions and their copies leave, because only a recorded
+// restart yields other ones.
 func (c *Confirmer) completeRestartAssumptions(suspect Suspect) (proof explain.Proof, err error) {
-	table := c.index.graph.Table
+	table, failures := c.index.graph.Table, []task.Failure(nil)
+	for _, leaf := range suspect.Leaves {
+		failures = append(failures, *leaf.Failure)
+	}
+	damage := assumption.MoveToRestart(finding.NewOperationIndex(table.GetGraph(), suspect.Layer).DescribeEdges(nil, failures))
 	for previousCount := -1; err == nil; {
 		var model guard.Cube
 		texts := c.servers.ListAssumptions()
-		isAssumed := suspect.Pairs.TestAssumptions(assumption.NewRules(texts...))
-		remaining := table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not(), isAssumed)
-		switch answer := table.NewSolver().Solve(remaining, solverStepBudget, &model); {
+		remainder, copies := suspect.Pairs.FindRemainder(table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not()), texts)
+		switch answer := table.NewSolver().Solve(remainder, proofStepBudget, &model); {
 		case answer == guard.Unsatisfiable:
-			return proof, nil
+			return explain.Proof{Assumptions: assumption.NewRules(texts...).ListMissing(append(copies, damage...))}, nil
 		case answer == guard.Unknown || previousCount == len(texts)+len(c.refutedCubes) || c.servers.ChargeWork(c.getGraphWork()):
 			return explain.Proof{Assumptions: []string{assumption.None}}, nil
 		}
 		previousCount = len(texts) + len(c.refutedCubes)
-		_, err = c.resolveModel(suspect, model, isAssumed)
+		_, err = c.resolveModel(suspect, model, remainder)
 	}
 	return proof, err
 }

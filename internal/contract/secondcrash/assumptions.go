@@ -1,6 +1,7 @@
 package secondcrash
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -62,13 +63,26 @@ func (e *Evaluation) assignOrdinals(calls []restartCall, operations []assumption
 	}
 }
 
-// TestAssumptions returns the condition that the second crash keeps the edges of rules.
-func (e *Evaluation) TestAssumptions(rules assumption.Rules) guard.Guard {
+// FindRemainder returns the pairs of failing that the rules in texts leave, together with copies. Those are empty if the
+// rules leave no pair. Otherwise they extend the rules to the calls that differ only in numbers, such as ranks.
+func (e *Evaluation) FindRemainder(failing guard.Guard, texts []string) (remainder guard.Guard, copies []string) {
+	if _, answer := e.findPair(failing, e.testRules(texts)); answer == guard.Unsatisfiable {
+		return guard.False, nil
+	}
+	_, operations := e.listCalls()
+	copies = assumption.CopyRestartRules(texts, operations)
+	return e.Table.And(failing, e.testRules(slices.Concat(texts, copies))), copies
+}
+
+// testRules returns the condition that the second crash keeps the edges of the rules in texts.
+func (e *Evaluation) testRules(texts []string) guard.Guard {
 	t, violations := e.Table, []guard.Guard(nil)
 	calls, operations := e.listCalls()
 	calls = slices.Insert(calls, 0, restartCall{guard.True, guard.True, guard.False})
-	for _, selected := range rules.SelectOperations(slices.Insert(operations, 0, assumption.Operation{Call: "start"}), true) {
-		lacksEarlier, hasPreviousTrigger := guard.False, guard.False
+	operations = slices.Insert(operations, 0, assumption.Operation{Call: "start"})
+	for _, selected := range assumption.NewRules(texts...).SelectOperations(operations, true) {
+		// latestEffects has the effect of the latest trigger with each path.
+		lacksEarlier, latestEffects := guard.False, map[string]guard.Guard{}
 		for index, c := range calls {
 			_, isRequired := slices.BinarySearch(selected.Required, index)
 			_, isTrigger := slices.BinarySearch(selected.Triggers, index)
@@ -76,15 +90,17 @@ func (e *Evaluation) TestAssumptions(rules assumption.Rules) guard.Guard {
 			case isTrigger && selected.Relation == assumption.Before:
 				violations = append(violations, t.And(c.hasEffect, lacksEarlier))
 			case isRequired && selected.Relation == assumption.AtomicWith:
-				violations = append(violations, t.And(hasPreviousTrigger, c.lacksEffect))
+				violations = append(violations, t.And(t.Or(slices.Sorted(maps.Values(latestEffects))...), c.lacksEffect))
 			case isRequired && selected.Relation == assumption.IsAtomic:
 				violations = append(violations, t.And(c.hasEffect, c.lacksEffect))
 			}
 			if isRequired {
 				lacksEarlier = t.Or(lacksEarlier, c.lacksEffect)
 			}
-			if isTrigger {
-				hasPreviousTrigger = t.Or(c.hasEffect, t.And(c.isMade.Not(), hasPreviousTrigger))
+			if previous, hasPrevious := latestEffects[operations[index].Path]; isTrigger && hasPrevious {
+				latestEffects[operations[index].Path] = t.Or(c.hasEffect, t.And(c.isMade.Not(), previous))
+			} else if isTrigger {
+				latestEffects[operations[index].Path] = c.hasEffect
 			}
 		}
 	}

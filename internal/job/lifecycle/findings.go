@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/record"
@@ -152,8 +153,8 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 		return
 	}
 	if second.scenario.IsScriptRestart {
-		damage := report.Summary{Findings: s.result.Damage}
-		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files, Assumptions: s.getRestartRules().ListMissing(found.Assumptions)}}})
+		damage, added := report.Summary{Findings: s.result.Damage}, assumption.NewRules(s.listRestartRules()...).ListMissing(found.Assumptions)
+		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files, Assumptions: added}}})
 		s.result.Damage = damage.Findings
 	}
 	if s.hasFinding(found.ID) {

@@ -227,13 +227,12 @@ func (s *search) addDamagedFiles(scenario *scenarioView, evaluation *secondcrash
 	}
 }
 
-// getRestartRules returns the assumptions of the second crashes that have failed on real servers.
-func (s *search) getRestartRules() assumption.Rules {
-	var texts []string
+// listRestartRules returns the assumptions of the second crashes that have failed on real servers.
+func (s *search) listRestartRules() (texts []string) {
 	for _, found := range s.result.Damage {
 		texts = append(texts, found.Assumptions...)
 	}
-	return assumption.NewRules(texts...)
+	return texts
 }
 
 // completeAssumptions reproduces the failing pairs that the assumptions leave, for as long as that adds some.
@@ -246,10 +245,14 @@ func (s *search) completeAssumptions(scenario *scenarioView, evaluation *secondc
 		}
 	}
 	for len(s.result.Damage) > 0 {
-		crash, answer := evaluation.FindFirstCrash(evaluation.Table.And(failing, evaluation.TestAssumptions(s.getRestartRules())))
+		remainder, added := evaluation.FindRemainder(failing, s.listRestartRules())
+		crash, answer := evaluation.FindFirstCrash(remainder)
 		if answer != guard.Satisfiable || isTried[fmt.Sprint(crash)] || s.explorationCost > costLimit {
-			if answer != guard.Unsatisfiable && s.features != nil && !s.graph.Trace.Execution.HasContractVerdict() {
-				s.result.Damage[0].Assumptions = []string{assumption.None}
+			if answer != guard.Unsatisfiable {
+				added = []string{assumption.None}
+			}
+			if s.features != nil && !s.graph.Trace.Execution.HasContractVerdict() {
+				s.result.Damage[0].Assumptions = append(added, s.result.Damage[0].Assumptions...)
 			}
 			return
 		}

@@ -1,5 +1,10 @@
 package assumption
 
+import (
+	"regexp"
+	"slices"
+)
+
 // Selection has the ascending indexes of the operations that each side of one rule selects.
 type Selection struct {
 	Relation Relation
@@ -37,4 +42,41 @@ func (r Rules) SelectOperations(operations []Operation, isInRestart bool) (selec
 		}
 	}
 	return selections
+}
+
+// numbersPattern matches a number, or a result of formatNumbers.
+var numbersPattern = regexp.MustCompile(`\{\d[\d.,]*\}|\d+`)
+
+// CopyRestartRules returns the rules of restart in texts for all operations that differ from theirs only in numbers.
+func CopyRestartRules(texts []string, operations []Operation) []string {
+	var shapes []string
+	for _, text := range texts {
+		shapes = append(shapes, numbersPattern.ReplaceAllString(text, "*"))
+	}
+	var copies []Assumption
+	for _, shape := range slices.Compact(slices.Sorted(slices.Values(shapes))) {
+		rules := NewRules(shape)
+		for _, selected := range rules.SelectOperations(operations, true) {
+			first, second := selected.Required, selected.Triggers
+			if selected.Relation == AtomicWith {
+				first, second = second, first
+			}
+			for index := 0; index < max(len(first), len(second)) && min(len(first), len(second)) > 0; index++ {
+				copied := rules.assumptions[0]
+				copied.First.setValues(operations[first[index%len(first)]])
+				copied.Second.setValues(operations[second[index%len(second)]])
+				copies = append(copies, copied)
+			}
+		}
+	}
+	return MergeNumbers(copies)
+}
+
+// setValues narrows each pattern that o has to its field in values.
+func (o *Operation) setValues(values Operation) {
+	for index, field := range o.listPatterns() {
+		if *field != "" {
+			*field = EscapeLiteral(*values.listPatterns()[index])
+		}
+	}
 }

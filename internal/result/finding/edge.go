@@ -232,7 +232,8 @@ func (x *OperationIndex) DescribeEdges(edges []Edge, failures []task.Failure) []
 		groups[key] = append(groups[key], edge)
 	}
 	siblings := map[assumption.Operation][]*Operation{}
-	for _, o := range x.orderedChanges {
+	for index := 0; len(edges) > 0 && index < len(x.orderedChanges); index++ {
+		o := x.orderedChanges[index]
 		description := x.describeOperation(o)
 		siblings[description] = append(siblings[description], o)
 	}
