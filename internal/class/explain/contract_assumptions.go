@@ -13,7 +13,8 @@ import (
 )
 
 // Tail describes a node of a contract graph that is a part of the change Extension, but can be lost only after Begin.
-type Tail struct{ Extension, Begin persistence.Node }
+// Truncate, unless it is finding.NoNode, is a change of the call whose effect that loss shows.
+type Tail struct{ Extension, Begin, Truncate persistence.Node }
 
 // Proof is what excludes some failures, beyond the rules that were given.
 type Proof struct {
@@ -67,6 +68,13 @@ func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) gu
 	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
 	all := maps.Clone(absent)
 	maps.Copy(all, present)
+	cuttingTails := literalGroups{}
+	for _, node := range slices.Sorted(maps.Keys(s.tails)) {
+		if truncate := s.tails[node].Truncate; truncate != finding.NoNode && slices.Contains(absent[s.getRequiredOperation(node)], node) {
+			cuttingTails[s.GetOperation(truncate)] = append(cuttingTails[s.GetOperation(truncate)], node)
+		}
+	}
+	maps.Copy(all, cuttingTails)
 	operations := slices.SortedFunc(maps.Keys(all), func(a, b *finding.Operation) int {
 		return slices.Compare(a.Nodes, b.Nodes)
 	})
@@ -84,6 +92,7 @@ func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) gu
 					continue
 				}
 				hasTrigger[key] = selected.Relation == assumption.AtomicWith
+				triggers = append(triggers, s.testComplete(cuttingTails[trigger]).Not())
 				if triggers = append(triggers, s.listLiterals(present[trigger])...); len(trigger.Nodes) == 0 {
 					triggers = append(triggers, guard.True)
 				}

@@ -3,14 +3,12 @@ package confirm
 import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/task"
 )
-
-// proofStepBudget limits the proof that assumptions leave no failing pair, to about a second.
-const proofStepBudget = 20_000_000
 
 // CompleteAssumptions returns what Servers.ListAssumptions lacks to exclude suspect, which must be resolved.
 func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) {
@@ -19,16 +17,29 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) 
 		return c.completeRestartAssumptions(suspect)
 	}
 	for _, tail := range c.index.tails {
-		described := explain.Tail{Extension: tail.Node, Begin: g.GetEventNode(g.Trace.Calls[tail.Call].Begin)}
-		for _, call := range tail.ExtendingCalls {
-			if nodes := c.index.callNodes[call]; len(nodes) > 0 && described.Extension == tail.Node {
-				described.Extension = nodes[0]
-			}
-		}
-		tails[tail.Node] = described
+		tails[tail.Node] = c.index.describeTail(tail)
 	}
 	rules := assumption.NewRules(c.servers.ListAssumptions()...)
 	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules), nil
+}
+
+// describeTail attributes tail to the first write that extends it. Without one, it can only cut what a truncate removes.
+func (x *classIndex) describeTail(tail graph.Change) explain.Tail {
+	calls := x.graph.Trace.Calls
+	described := explain.Tail{Extension: tail.Node, Begin: x.graph.GetEventNode(calls[tail.Call].Begin), Truncate: finding.NoNode}
+	for _, index := range tail.ExtendingCalls {
+		if nodes := x.callNodes[index]; len(nodes) > 0 {
+			described.Extension = nodes[0]
+			return described
+		}
+	}
+	for index := range calls[:tail.Call+1] {
+		call := &calls[index]
+		if call.FileID == tail.FileID && (call.Name == "truncate" || call.Name == "create") && len(x.callNodes[index]) > 0 {
+			described.Truncate = x.callNodes[index][0]
+		}
+	}
+	return described
 }
 
 // completeRestartAssumptions reproduces the pairs that the assumptions and their copies leave, because only a recorded
@@ -43,7 +54,7 @@ func (c *Confirmer) completeRestartAssumptions(suspect Suspect) (proof explain.P
 		var model guard.Cube
 		texts := c.servers.ListAssumptions()
 		remainder, copies := suspect.Pairs.FindRemainder(table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not()), texts)
-		switch answer := table.NewSolver().Solve(remainder, proofStepBudget, &model); {
+		switch answer := excludeCauses(table, nil, nil, suspect.Assertion, nil).solveUnion(suspect.Guards, remainder, &model); {
 		case answer == guard.Unsatisfiable:
 			return explain.Proof{Assumptions: assumption.NewRules(texts...).ListMissing(append(copies, damage...))}, nil
 		case answer == guard.Unknown || previousCount == len(texts)+len(c.refutedCubes) || c.servers.ChargeWork(c.getGraphWork()):

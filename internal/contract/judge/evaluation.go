@@ -10,7 +10,6 @@ import (
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
-	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -43,6 +42,8 @@ type evaluation struct {
 	selector *Selector
 	item     Item
 	class    *record.Class
+	// hasRestart is set once the phases of the program are known to have one.
+	hasRestart bool
 	// isReplaceable means that the last retained execution is that of retainNewBehavior.
 	isReplaceable bool
 	// graph is the contract graph whose failures are being confirmed. Its solvers' steps beyond chargedStepCount are not
@@ -78,7 +79,7 @@ func (e *evaluation) evaluateClass() error {
 		RunBudget: e.selector.getRunBudget(), Part: e.item.Part, Ranks: e.item.Ranks,
 		WorkBudget: explore.DefaultWorkBudget + partFactor*e.RecordingWork,
 	}
-	if e.item.UsesGuarantees && !e.item.IsSecondCrash && e.item.Part == nil {
+	if (e.item.UsesGuarantees || e.hasRestart) && !e.item.IsSecondCrash && e.item.Part == nil {
 		e.verifyGuarantees()
 	}
 	e.class.Trace.System.Guarantees = e.item.getGraphGuarantees()
@@ -97,6 +98,10 @@ func (e *evaluation) evaluateClass() error {
 		return err
 	}
 	phases, isComplete := e.buildPhases(g)
+	if !e.hasRestart && !e.item.UsesGuarantees && e.item.Part == nil && slices.ContainsFunc(phases, isRestart) {
+		e.hasRestart = true
+		return e.evaluateClass()
+	}
 	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
 	if err != nil {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
@@ -167,8 +172,7 @@ func (e *evaluation) evaluateRecording() error {
 		return err
 	}
 	_, err := e.ReproduceFailure(confirm.Plan{})
-	hasRestart, _ := script.DescribeRestart(e.class.Trace.Workload)
-	if hasRestart && e.LacksGraph && e.selector.IsDeferred && len(e.getKnowledge().Executions) == 0 {
+	if e.hasRestart && e.LacksGraph && e.selector.IsDeferred && len(e.getKnowledge().Executions) == 0 {
 		e.retainExecution(confirm.Plan{}) // Otherwise nothing would evaluate its pairs of crashes.
 	}
 	return err

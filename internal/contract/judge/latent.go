@@ -20,16 +20,13 @@ import (
 // bareBudgetDivisor reduces the run budget of the first crashes on the bare contract, on which no verdict depends.
 const bareBudgetDivisor = 8
 
-// getGraphGuarantees returns those of the contract graph of i. Without the two that bound the contents of a file, the
-// pairs of crashes take several times as long.
+// getGraphGuarantees returns those of the contract graph of i. A restart takes several times as long without the ones that
+// bound the contents of a file, so it has those from the start.
 func (i Item) getGraphGuarantees() trace.Guarantees {
-	switch {
-	case i.UsesGuarantees:
-		return i.Guarantees
-	case i.IsSecondCrash:
-		return trace.Guarantees{AtomicSizes: i.Guarantees.AtomicSizes, OrdersSector: i.Guarantees.OrdersSector}
+	if !i.UsesGuarantees {
+		i.Guarantees.OrdersDirectory, i.Guarantees.SyncsVisibleCalls, i.Guarantees.SyncedRenames = false, false, trace.NoRenames
 	}
-	return trace.Guarantees{}
+	return i.Guarantees
 }
 
 // verifyGuarantees sets Item.Guarantees.

@@ -89,6 +89,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 	if err != nil {
 		return false, err
 	}
+	e.hasRestart = slices.ContainsFunc(program.Oracle, isRestart)
 	known := e.getKnowledge()
 	if e.item.IsSecondCrash {
 		findings, err := e.selector.oracle.SearchSecondCrashes(g, program)

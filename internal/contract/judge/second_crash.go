@@ -16,9 +16,6 @@ func isRestart(phase task.Phase) bool { return phase.Layer == task.Application &
 
 // addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
 func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.Suspect) {
-	if !e.item.UsesGuarantees {
-		e.verifyGuarantees()
-	}
 	item, failing := e.item, []guard.Guard(nil)
 	item.IsKnownClass, item.IsSecondCrash = true, true
 	for _, suspect := range suspects {
