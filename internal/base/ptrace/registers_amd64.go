@@ -3,7 +3,10 @@ package ptrace
 import "golang.org/x/sys/unix"
 
 // The DWARF numbers of two registers.
-const StackPointerNumber, ReturnAddressNumber = 7, 16
+const (
+	StackPointerNumber  = 7
+	ReturnAddressNumber = 16
+)
 
 // GetArgumentRegister returns the register of the system call argument with index.
 func GetArgumentRegister(r *unix.PtraceRegs, index int) *uint64 {

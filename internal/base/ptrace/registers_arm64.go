@@ -7,7 +7,10 @@ import (
 )
 
 // The DWARF numbers of two registers.
-const StackPointerNumber, ReturnAddressNumber = 31, 30
+const (
+	StackPointerNumber  = 31
+	ReturnAddressNumber = 30
+)
 
 // GetArgumentRegister returns the register of the system call argument with index.
 func GetArgumentRegister(r *unix.PtraceRegs, index int) *uint64 { return &r.Regs[index] }

@@ -118,23 +118,26 @@ func getBudgets(options job.Options) (complete, sample int64) {
 func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...), s.Round[len(runs):] }
 
 // SelectEarlyFailures returns the part of s to publish before its end, and the number of damages in it. That is 0 unless
-// a round has ended and many runs are left. Of each damage it has the runs with the fewest losses, which shrink fastest.
+// a round has ended and many runs are left. Of each damage it has the first run with the fewest losses, which shrinks fastest.
 func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
 	const minOpenCount = 32
 	s.indexRuns()
 	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || openCount < minOpenCount && s.maxWidth < minLongWidth {
 		return nil, 0
 	}
-	minLossCounts := map[string]int{}
+	part = new(*s)
+	part.Runs = nil
+	indexes := map[string]int{}
 	for _, run := range s.Runs {
-		if count, exists := minLossCounts[run.Damage]; run.Damage != "" && (!exists || len(run.Out) < count) {
-			minLossCounts[run.Damage] = len(run.Out)
+		if index, exists := indexes[run.Damage]; !exists || run.Damage == "" {
+			indexes[run.Damage], part.Runs = len(part.Runs), append(part.Runs, run)
+		} else if len(run.Out) < len(part.Runs[index].Out) {
+			part.Runs[index] = run
 		}
 	}
-	part = new(*s)
-	part.Runs = slices.DeleteFunc(slices.Clone(s.Runs), func(run Run) bool { return run.Damage != "" && len(run.Out) > minLossCounts[run.Damage] })
 	part.indexedCount = len(part.Runs)
-	return part, len(minLossCounts)
+	delete(indexes, "")
+	return part, len(indexes)
 }
 
 func (s *Search) hasFailure() bool {

@@ -37,6 +37,8 @@ const (
 	checkerUnitTime = 20 * time.Second
 	// minCheckerUnitTime is the least work for which another unit pays.
 	minCheckerUnitTime = 200 * time.Millisecond
+	// The first urgentRunCount runs find most failures, so their units get urgentUnitTime of work at any cost of a start.
+	urgentRunCount, urgentUnitTime = 64, 2 * time.Second
 	// measuredRunCount is the number of runs, after the first, whose times decide the first division of a round.
 	measuredRunCount = 2
 	// describeRunBudget lets a file have a million sizes.
@@ -223,7 +225,11 @@ func (c *checkerUnit) continueSearch() (job.Result, error) {
 		}
 		// A unit spends at most a fifth of its time on starting the checker.
 		timing := c.Timing.MergeTiming(c.runner.Timing)
-		partLength := int(max(4*timing.GetStartTime(), minCheckerUnitTime)/timing.GetRunTime()) + 1
+		unitTime := max(4*timing.GetStartTime(), minCheckerUnitTime)
+		if len(c.Search.Runs) < urgentRunCount {
+			unitTime = min(unitTime, urgentUnitTime)
+		}
+		partLength := int(unitTime/timing.GetRunTime()) + 1
 		runCount := len(c.Search.Round)
 		if timing.RunCount < measuredRunCount {
 			runCount = 1
