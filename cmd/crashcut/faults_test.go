@@ -41,6 +41,9 @@ func TestIgnoredErrorFailsOnlyWithFaults(t *testing.T) {
 		t.Errorf("the cluster's report is %s, expected %s", actual, expected)
 	}
 	w.requireText(w.runCommand(1, "replay", w.findWitness("out")).stdout, local.Findings[0].Fault)
+	w.requireText(w.runCommand(1, "verify", w.findWitness("out")).stdout, "is present")
+	w.writeFile("baseline.json", submitted.stdout)
+	w.requireText(w.runCommand(0, "check", "ignored.star", "--baseline", "baseline.json").stdout, "changed: --faults")
 	w.requireText(w.runCommand(2, "check", "ignored.star", "--faults", "reboot").stderr, "--faults", "rank-kill")
 }
 
@@ -50,6 +53,48 @@ func TestReportStatesWhichFaultsItOmits(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "unsynced.star", "--faults", "io-error").stdout, "1 finding", "passes without them")
 	w.writeFile("large.star", fmt.Sprintf(syncingScript, 60_000, "io.fsync(file)"))
 	w.requireText(w.runCommand(0, "check", "large.star", "--faults", "server-restart").stdout, "BOUNDED", "one disk call")
+}
+
+// handlerScript has a placeholder for a statement that only a fault reaches.
+const handlerScript = `
+def run(io, rank):
+    if io.attempt(io.write, io.create("/temporary"), 0, "new"):
+        %s
+        io.mark("aborted")
+        return
+    io.rename("/temporary", "/result")
+
+def check(io):
+    if io.reached("aborted") and io.exists("/result"):
+        fail("an aborted job has a result")
+`
+
+func TestErrorHandlerIsEvaluated(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("correct.star", fmt.Sprintf(handlerScript, "pass"))
+	w.runCommand(0, "check", "correct.star", "--faults", "io-error")
+	w.writeFile("typo.star", fmt.Sprintf(handlerScript, `{}["key"]`))
+	w.requireText(w.runCommand(1, "check", "typo.star", "--faults", "io-error").stdout, "[application] script error if write fails", "typo.star:4")
+}
+
+func TestPollOutlastsTheRestartableServers(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("poll.star", `
+ranks = 2
+
+def run(io, rank):
+    if rank == 0:
+        file = io.create("/data")
+        io.write(file, 0, "x")
+        io.fsync(file)
+        io.fsync_dir("/")
+        io.create("/ready")
+    for _ in range(50):
+        if io.exists("/ready"):
+            return
+    fail("timeout")
+`)
+	w.runCommand(0, "check", "poll.star", "--faults", "server-restart")
 }
 
 const ignoringProgram = `package main

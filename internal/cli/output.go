@@ -18,6 +18,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/durable"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
@@ -198,7 +199,10 @@ func (r *reporter) writeWitnesses(ctx context.Context, blobs web.Blobs, jobs []a
 func (r *reporter) writeWitness(ctx context.Context, blobs web.Blobs, current api.Job, finding report.Finding) error {
 	path, spec := r.getWitnessPath(current.Report, finding), current.Spec
 	if finding.Workload != nil {
-		spec.Trace, spec.Options.Suite, spec.Options.Faults = finding.Workload.Trace, "", ""
+		spec.Trace, spec.Options.Suite = finding.Workload.Trace, ""
+	}
+	if finding.IsOfSuite() && finding.Fault != "" {
+		spec.Options.Faults = cmp.Or(spec.Options.Faults, recorder.AllKinds)
 	}
 	if finding.IsOfSuite() {
 		scriptPath := strings.TrimSuffix(path, witness.Extension) + input.WorkloadExtension

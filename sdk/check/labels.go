@@ -12,7 +12,7 @@ const (
 	noExcuse labelExcuse = iota
 	// continuesSeries is that of a computed label in a marked series, such as that of the step after the last.
 	continuesSeries
-	// markedInRace is that of a label that another schedule may mark.
+	// markedInRace is that of a label that another schedule or a fault may mark.
 	markedInRace
 )
 
@@ -30,7 +30,7 @@ func (c *Check) newSpellingTest(recorded *trace.Trace) func(label string) labelE
 			}
 		}
 		switch {
-		case len(recorded.Processes)-len(recorded.Servers) > 1 && c.loaded.MayMarkInRace(label):
+		case (len(recorded.Processes)-len(recorded.Servers) > 1 || c.loaded.MayUseName("run", "attempt")) && c.loaded.MayMarkInRace(label):
 			return markedInRace
 		case markedFamilies[script.GetLabelFamily(label)] && !c.loaded.HasStringLiteral(label):
 			return continuesSeries

@@ -33,7 +33,8 @@ type consequenceError struct {
 // faultInjector is the state of an execution that may have a fault.
 type faultInjector struct {
 	faults.Fault
-	execution faults.Execution
+	execution    faults.Execution
+	isProgramBug func(error) bool
 	// hasHappened is whether the trace has the mark of the fault.
 	hasHappened, hasRestarted, isInNextJob bool
 	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
@@ -52,7 +53,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 			return nil, err
 		}
 		r := newRecorder(endpoints, job, plan{}, payloads)
-		r.fault = &faultInjector{Fault: fault, exchangeLimit: exchangeLimit}
+		r.fault = &faultInjector{Fault: fault, isProgramBug: job.IsProgramBug, exchangeLimit: exchangeLimit}
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
 		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {
@@ -101,6 +102,12 @@ func (r *recorder) beginFault(description string, call int32) string {
 	}
 	r.fault.hasHappened, r.trace.Execution.Description = true, description
 	return description
+}
+
+// IsInFaultSearch reports whether rank belongs to an execution with a fault, or to the baseline of one.
+func IsInFaultSearch(rank Rank) bool {
+	traced, isTraced := rank.(*tracedRank)
+	return isTraced && traced.recorder.fault != nil
 }
 
 func (r *recorder) isAfterFault() bool { return r.fault != nil && r.fault.hasHappened }

@@ -130,6 +130,12 @@ func (t *tracedRank) endAfterFault() error {
 	if r.fault.isInNextJob && t.result != nil {
 		return consequenceError{fmt.Errorf("the next job fails: %w", t.result), t.process, damageNextJob}
 	}
+	if _, isLimit := errors.AsType[LimitError](t.result); isLimit && !t.isKilled {
+		return t.result
+	}
+	if t.result != nil && !t.isKilled && r.fault.isProgramBug != nil && r.fault.isProgramBug(t.result) {
+		return consequenceError{t.result, t.process, trace.ProgramBugDamage}
+	}
 	r.abortGather()
 	return nil
 }

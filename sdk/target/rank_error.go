@@ -33,7 +33,11 @@ func addRankErrorPhases(program task.Program, t *Trace) task.Program {
 			}
 			return &task.Failure{Damage: t.Events[index].Path, Message: string(t.Events[index].Data)}
 		}
-		phases = append(phases, task.Phase{Name: "fault-consequence", Layer: task.Filesystem, Keys: []string{""}, Run: failAfterMark})
+		layer := task.Filesystem
+		if t.Events[index].Path == trace.ProgramBugDamage {
+			layer = task.Application
+		}
+		phases = append(phases, task.Phase{Name: "fault-consequence", Layer: layer, Keys: []string{""}, Run: failAfterMark})
 	}
 	if messages := t.Execution.Errors; len(messages) > 0 {
 		limitLastStates := func(context task.Context, _ string) error {

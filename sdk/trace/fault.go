@@ -26,6 +26,9 @@ const (
 	FaultConsequence = "consequence"
 )
 
+// ProgramBugDamage is the only Path of a FaultConsequence that blames the application.
+const ProgramBugDamage = "script error"
+
 // FailedPrefix precedes the Name of a call that has returned an error, or lost its rank, after the fault of its
 // execution. It may have taken effect in whole, in part or not at all, and its IDs may be 0.
 const FailedPrefix = "failed "

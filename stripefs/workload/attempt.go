@@ -2,9 +2,12 @@ package workload
 
 import (
 	"errors"
+	"os"
 	"syscall"
 
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/script"
 )
 
 // checkpointError is an error of the checkpoint library, which need not have an errno.
@@ -27,4 +30,11 @@ func callAttempt(thread *starlark.Thread, _ *starlark.Builtin, positional starla
 		return starlark.String(refusal.Error()), nil
 	}
 	return starlark.None, err
+}
+
+// isProgramBug implements record.Job.IsProgramBug.
+func isProgramBug(err error) bool {
+	_, isRefusal := errors.AsType[checkpointError](err)
+	_, isRenameError := errors.AsType[*os.LinkError](err)
+	return !isRefusal && !isRenameError && script.IsInterpreterError(err)
 }

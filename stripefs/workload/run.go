@@ -45,7 +45,7 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		nextJob = ObserveFiles
 	}
 	return record.Job{
-		RunNextJob:   nextJob,
+		RunNextJob: nextJob, IsProgramBug: isProgramBug,
 		IdleDuration: s.IdleDuration,
 		Setup: func(rank record.Rank) error {
 			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}
@@ -139,7 +139,7 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 			defer state.memory.resumeThread(thread)
 			result, err := method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
 			if delaysPolls {
-				if delay := polls.getDelay(name, positional, err != nil, rank.GetCount()); delay > 0 {
+				if delay := polls.getDelay(name, positional, err != nil, getPollLimit(rank)); delay > 0 {
 					rank.Sleep(delay)
 				}
 			}

@@ -143,7 +143,7 @@ var FaultMutants = []Mutant{
 		Name: "stale-chunks-kept", Description: "a restarted storage server serves the stale data beyond a chunk's synced length",
 		Edits: []overlay.Edit{{
 			File: "stripefs/boot.go", Function: "prepareDisk",
-			Old: "return trimStaleChunks(s.disk)",
+			Old: "return recoverLocally(s.index, s.disk)",
 			New: "return nil",
 		}},
 		Workload: "faults-data1-4", Title: "foreign data if a storage server restarts",

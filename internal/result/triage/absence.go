@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -70,6 +71,7 @@ func listChangedCriteria(finding report.Finding, earlier, current report.Summary
 		"--engine":          a.Engine != b.Engine && b.Engine != classEngine,
 		"--seed":            a.Seed != b.Seed,
 		"--executions":      !coversExecutions(b, a),
+		"--faults":          finding.Fault != "" && !coversFaults(current.Coverage, earlier.Coverage),
 		"--exclude":         hasOtherEntries(trace.ExcludedNames),
 	}
 	if finding.Layer == string(task.Application) {
@@ -83,6 +85,13 @@ func listChangedCriteria(finding report.Finding, earlier, current report.Summary
 		}
 	}
 	return listTrueKeys(isChanged)
+}
+
+// coversFaults reports whether current has executions with each kind of fault that earlier has.
+func coversFaults(current, earlier report.Coverage) bool {
+	return !slices.ContainsFunc(earlier, func(entry report.CoverageEntry) bool {
+		return entry.Kind == recorder.Coverage && !slices.ContainsFunc(current, func(other report.CoverageEntry) bool { return other.Text == entry.Text })
+	})
 }
 
 func describeEntries(coverage report.Coverage, kind report.CoverageKind) (description string) {
