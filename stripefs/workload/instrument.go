@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -56,7 +57,9 @@ func (s *Script) instrumentScript(ctx context.Context) (*instrumentedScript, err
 		for _, hook := range []*starlark.Builtin{loopHook, counterHook, comparisonHook, useHook, observeHook, filterHook} {
 			predeclared[hook.Name()] = hook
 		}
-		text := splitSource(s.Source.Files[file.Path])
+		content := bytes.TrimPrefix(s.Source.Files[file.Path], []byte("\uFEFF"))
+		hideShadowingCallees(file, content, predeclared)
+		text := sourceText(lineEndPattern.Split(string(content), -1))
 		text.removeRedundantGuards(file)
 		text.wrapFilters(file)
 		analyses := map[*syntax.DefStmt]*liveness{}
@@ -129,7 +132,7 @@ func (s *instrumentedScript) rewriteBlock(block []syntax.Stmt, analysis *livenes
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.WhileStmt:
 			site := s.addLoop(loop, loop.Body, analysis)
-			block[index] = site.rewriteWhile(loop, analysis.exits[loop], block[index+1:])
+			block[index] = site.rewriteWhile(loop, analysis, block[index+1:])
 			s.rewriteBlock(loop.Body, analysis)
 		case *syntax.IfStmt:
 			s.rewriteBlock(loop.True, analysis)
@@ -194,7 +197,7 @@ func (l *loopSite) setCounter(name string, exit liveSet) {
 func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet, rest []syntax.Stmt) {
 	loop.X = l.newHookCall(loopHook, loop.For, loop.X)
 	variable, isName := loop.Vars.(*syntax.Ident)
-	if !isName || !l.mayCallIO || exit[variable.Name] == anyUse {
+	if !isName || !l.mayCallIO || exit[variable.Name] > assertionUse {
 		l.variables = nil
 		return
 	}
@@ -206,10 +209,10 @@ func (l *loopSite) rewriteFor(loop *syntax.ForStmt, exit liveSet, rest []syntax.
 }
 
 // rewriteWhile returns `for <iteration> in <loop>(): (set the counter); if COND: BODY; else: break`.
-func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet, rest []syntax.Stmt) syntax.Stmt {
-	position, conjuncts := loop.While, listConjuncts(&loop.Cond)
+func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, analysis *liveness, rest []syntax.Stmt) syntax.Stmt {
+	position, conjuncts, exit := loop.While, listConjuncts(&loop.Cond), analysis.exits[loop]
 	var body []syntax.Stmt
-	if name := findIncrementedName(loop); name != "" && l.mayCallIO && exit[name] != anyUse {
+	if name := findIncrementedName(loop); name != "" && l.mayCallIO && !analysis.usesCounterAfter(loop, name) {
 		guards := listGuards(loop.Body, name, true)
 		l.failsAtLimit = len(guards) == len(listGuards(loop.Body, name, false))
 		conjuncts = slices.DeleteFunc(conjuncts, func(conjunct *syntax.Expr) bool {
@@ -228,6 +231,11 @@ func (l *loopSite) rewriteWhile(loop *syntax.WhileStmt, exit liveSet, rest []syn
 				X:    l.newHookCall(counterHook, position),
 				Body: []syntax.Stmt{&syntax.BranchStmt{Token: syntax.PASS, TokenPos: position}},
 			})
+		}
+	}
+	if l.counter == "" { // Skipped iterations would not advance the timers.
+		for _, name := range listTimers(loop, exit) {
+			delete(l.variables, name)
 		}
 	}
 	l.isWhile, l.isPoll = true, l.isPoll || len(conjuncts) > 0

@@ -14,6 +14,8 @@ const (
 	noUse use = iota
 	// assertionUse is a comparison that only decides whether to call fail.
 	assertionUse
+	// comparisonUse is any other comparison that is the condition of an if statement.
+	comparisonUse
 	anyUse
 )
 
@@ -120,6 +122,9 @@ func onlyFails(block []syntax.Stmt) bool {
 
 // liveness is the result of a live-variable analysis of one function.
 type liveness struct {
+	function *syntax.DefStmt
+	// comparisons has the conditions that are a comparisonUse of each variable.
+	comparisons map[string][]syntax.Expr
 	// captured holds the variables of nested functions, which are live everywhere.
 	captured liveSet
 	// entry is what is live at the start of the function.
@@ -135,6 +140,7 @@ type jumpTargets map[syntax.Token]liveSet
 
 func analyzeLiveness(function *syntax.DefStmt) *liveness {
 	l := &liveness{
+		function: function, comparisons: map[string][]syntax.Expr{},
 		iterations: map[syntax.Stmt]liveSet{}, exits: map[syntax.Stmt]liveSet{}, calls: map[*syntax.CallExpr]liveSet{},
 	}
 	syntax.Walk(function, func(node syntax.Node) bool {
@@ -183,11 +189,11 @@ func (l *liveness) analyzeStatement(statement syntax.Stmt, after liveSet, target
 		liveIfTrue := l.analyzeBlock(statement.True, after, targets)
 		after = mergeSets(liveIfTrue, l.analyzeBlock(statement.False, after, targets))
 		uses := findUses(statement.Cond)
-		if onlyFails(statement.True) {
-			for name := range uses {
-				if _, _, isComparison := splitComparison(statement.Cond, name); isComparison {
-					uses[name] = assertionUse
-				}
+		for name := range uses {
+			if _, _, isComparison := splitComparison(statement.Cond, name); isComparison && onlyFails(statement.True) {
+				uses[name] = assertionUse
+			} else if isComparison {
+				uses[name], l.comparisons[name] = comparisonUse, append(l.comparisons[name], statement.Cond)
 			}
 		}
 		l.analyzeValue(statement.Cond, after)

@@ -21,10 +21,6 @@ type sourceText []string
 
 var lineEndPattern = regexp.MustCompile(`\r\n?|\n`)
 
-func splitSource(content []byte) sourceText {
-	return lineEndPattern.Split(strings.TrimPrefix(string(content), "\uFEFF"), -1)
-}
-
 func (s sourceText) getText(node syntax.Node) string {
 	start, end := node.Span()
 	if containsNode(node, func(inner syntax.Node) bool { return endsAtBracket(inner, end) }) {
@@ -59,7 +55,11 @@ func getFilteredListing(expression syntax.Expr) syntax.Expr {
 
 // wrapFilters passes each listing that has a name filter through filterHook.
 func (s sourceText) wrapFilters(file *syntax.File) {
+	exits := map[syntax.Stmt]liveSet{}
 	syntax.Walk(file, func(node syntax.Node) bool {
+		if function, isFunction := node.(*syntax.DefStmt); isFunction {
+			maps.Copy(exits, analyzeLiveness(function).exits)
+		}
 		if list, isList := node.(*syntax.Comprehension); isList && len(list.Clauses) > 1 {
 			if filter, isFilter := list.Clauses[1].(*syntax.IfClause); isFilter {
 				loop := list.Clauses[0].(*syntax.ForClause)
@@ -67,7 +67,8 @@ func (s sourceText) wrapFilters(file *syntax.File) {
 			}
 		} else if loop, isLoop := node.(*syntax.ForStmt); isLoop {
 			branch, isBranch := loop.Body[0].(*syntax.IfStmt)
-			if !isBranch || branch.False != nil {
+			variable, isName := loop.Vars.(*syntax.Ident)
+			if !isBranch || branch.False != nil || !isName || exits[loop][variable.Name] != noUse {
 				return true
 			}
 			if jump, isJump := branch.True[0].(*syntax.BranchStmt); isJump && jump.Token == syntax.CONTINUE {
@@ -90,7 +91,7 @@ func (s sourceText) wrapFilter(operand *syntax.Expr, target syntax.Expr, format 
 		return
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(findUses(condition))), func(name string) bool {
-		return name == variable.Name || slices.Contains(pureCallees, name)
+		return name == variable.Name || containsNode(condition, func(node syntax.Node) bool { return getCalleeName(node) == name })
 	})
 	position := (*operand).(*syntax.CallExpr).Lparen
 	source := fmt.Sprintf("(lambda %s: lambda %s: "+format+")", strings.Join(names, ", "), variable.Name, s.getText(condition))

@@ -35,13 +35,16 @@ func getMethodName(expression syntax.Expr) string {
 }
 
 var pureCallees = []string{
-	"all", "any", "int", "len", "range", "str",
+	"all", "any", "int", "len", "max", "min", "range", "str",
 	".endswith", ".format", ".isdigit", ".partition", ".removeprefix", ".removesuffix", ".split", ".startswith",
 }
 
 // isPure reports whether root calls only pureCallees and otherCallees.
 func isPure(root syntax.Node, otherCallees ...string) bool {
 	return !containsNode(root, func(node syntax.Node) bool {
+		if keyword, isBinary := node.(*syntax.BinaryExpr); isBinary && keyword.Op == syntax.EQ {
+			return isVariable(keyword.X, "key") // max and min call that argument.
+		}
 		name := getCalleeName(node)
 		return name != "" && !slices.Contains(pureCallees, name) && !slices.Contains(otherCallees, name)
 	})
