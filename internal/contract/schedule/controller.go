@@ -32,8 +32,6 @@ type Controller struct {
 	isBlockOpen, mustSwitch bool
 	// interruptedRanks is the stack of the ranks to continue with once a woken rank waits again.
 	interruptedRanks []int
-	// hasPolled says which ranks have waited in this phase.
-	hasPolled []bool
 	// isRedundant is whether the execution has ended early, and is no class. With isAborted its races are void too.
 	isRedundant, isAborted bool
 }
@@ -90,6 +88,8 @@ type rankState struct {
 	sleeping                          *Block
 	wait                              *wait
 	hasPoint, hasYielded, mustTimeOut bool
+	// hasPolled is whether the rank has waited, and hasSignaled whether it has incremented an awaited counter.
+	hasPolled, hasSignaled bool
 }
 
 func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) }
@@ -97,7 +97,7 @@ func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) 
 // NewController returns the controller of an execution of task.
 func NewController(task Task, rankCount int) *Controller {
 	c := &Controller{task: task, branches: task.Branches, ranks: make([]rankState, rankCount), loops: map[uint64]Loop{}}
-	c.hasPolled, c.isMergeable, c.siteCounts = make([]bool, rankCount), map[uint64]bool{}, map[uint64]int{}
+	c.isMergeable, c.siteCounts = map[uint64]bool{}, map[uint64]int{}
 	if task.Sample != nil {
 		c.priorities = newPriorityScheduler(*task.Sample, rankCount)
 	}
@@ -113,8 +113,8 @@ func (c *Controller) BeginPhase(states []Hash) {
 	if !slices.Contains(states, Hash{}) {
 		c.result.Key = c.shared.hashWithRanks(states)
 	}
+	// Executions with one PhaseResult.Key must make the same default decisions.
 	c.phases, c.isBlockOpen, c.interruptedRanks = append(c.phases, c.phase), false, nil
-	clear(c.hasPolled) // Executions with one PhaseResult.Key must make the same default decisions.
 	for rank, state := range states {
 		c.ranks[rank] = rankState{earlierStepCount: c.ranks[rank].countSteps()}
 		if c.groups[rank] = rank; state != (Hash{}) {
@@ -168,18 +168,21 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 		if firstRank = last.Rank; c.mustSwitch || isPreempted {
 			firstRank++
 		}
-		c.hasPolled[last.Rank] = c.hasPolled[last.Rank] || c.ranks[last.Rank].wait != nil
+		state := &c.ranks[last.Rank]
+		state.hasPolled = state.hasPolled || state.wait != nil
 		// A woken rank that runs at once can find its next wait idle, which saves the reversal of that race.
 		switch wokenRank, count := c.closeBlock(), len(c.interruptedRanks); {
 		case c.task.IsBounded && wokenRank != none:
 			firstRank = wokenRank
 		case c.task.IsBounded:
-		case wokenRank != none && !c.hasPolled[last.Rank]: // It would run ahead of the waits.
+		case wokenRank != none && !state.hasPolled: // It would run ahead of the waits.
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank+1)
 		case wokenRank != none:
 			firstRank, c.interruptedRanks = wokenRank, append(c.interruptedRanks, last.Rank)
-		case c.isAwaited(last.Accesses) && !c.hasPolled[last.Rank]:
-			firstRank = last.Rank + 1
+		case state.hasSignaled && slices.ContainsFunc(last.Accesses, Access.IsChange):
+			firstRank, state.hasSignaled = last.Rank+1, false
+		case !state.hasPolled && c.isAwaited(last.Accesses):
+			state.hasSignaled = true
 		case count > 0 && (c.mustSwitch || !isReady[last.Rank]):
 			firstRank, c.interruptedRanks = c.interruptedRanks[count-1], c.interruptedRanks[:count-1]
 		}

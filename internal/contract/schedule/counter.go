@@ -55,12 +55,30 @@ func raiseThresholds(reads, omitted []Access) {
 	}
 }
 
-// hasCounterRead reports whether a step of the class reads a counter that p increments.
-func (p *phase) hasCounterRead() bool {
-	isCounterRead := func(access Access) bool { return access.Mode == Read && p.counters[access.Location] > 0 }
-	return slices.ContainsFunc(p.steps, func(step transition) bool {
-		return !step.isErased && slices.ContainsFunc(step.Accesses, isCounterRead)
-	})
+// readsCounter reports whether step reads a counter that p increments.
+func (p *phase) readsCounter(step transition) bool {
+	return slices.ContainsFunc(step.Accesses, func(a Access) bool { return a.Mode == Read && p.counters[a.Location] > 0 })
+}
+
+// selectCandidates says which transitions between earlier and later may begin the reversal of their race. Moving an
+// increment can change the result of a read that it commutes with, so with counters only those that later needs may.
+func (o order) selectCandidates(earlier, later int) func(index int) bool {
+	if !o[later].hasCounterReads {
+		return func(int) bool { return true }
+	}
+	isNeeded := make([]bool, later+1-earlier)
+	isNeeded[later-earlier] = true
+	for index := later; index > earlier; index-- {
+		if !isNeeded[index-earlier] {
+			continue
+		}
+		for _, other := range append(slices.Clip(o[index].races), o[index].previous) {
+			if other > earlier && !o.happensBefore(earlier, other) && (other == o[index].previous || !o[other].isErased) {
+				isNeeded[other-earlier] = true
+			}
+		}
+	}
+	return func(index int) bool { return isNeeded[index-earlier] }
 }
 
 // isAwaited reports whether accesses increment a counter that a waiting rank has read.

@@ -15,6 +15,8 @@ type transition struct {
 	// mergedAccesses replaces Accesses in a step that is merged with its copies. See idempotence.go.
 	mergedAccesses  []Access
 	hasCopiedEffect bool
+	// hasCounterReads is whether any step of the phase reads a counter. Only a block has it.
+	hasCounterReads bool
 
 	// clock[r] is 1 plus the index of the last transition of rank r that is this one or happens before it.
 	clock []int32
@@ -138,10 +140,7 @@ func (o order) computeRaces(rankCount int) {
 // in a block that can continue in the reversal, because it ends with a wait.
 func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 	isSeen := make([]bool, len(o[later].clock))
-	// Any increment could replace that of earlier, so only the transitions that later depends on reverse such a race.
-	needsDependence := slices.ContainsFunc(o[earlier].Accesses, func(access Access) bool {
-		return isIncrement(access) && slices.ContainsFunc(o[later].Accesses, access.conflictsWith)
-	})
+	isCandidate := o.selectCandidates(earlier, later)
 	addFirstTransition := func(index int) {
 		isSeen[o[index].rank] = true
 		for rank, value := range o[index].clock {
@@ -154,7 +153,7 @@ func (o order) listInitials(earlier, later int) (ranks []int, isExact bool) {
 		}) {
 			return
 		}
-		if index == later || !o.happensBefore(earlier, index) && (!needsDependence || o.happensBefore(index, later)) {
+		if index == later || !o.happensBefore(earlier, index) && isCandidate(index) {
 			ranks = append(ranks, o[index].rank)
 		}
 	}

@@ -48,7 +48,7 @@ func (c *Controller) endPhase(hasBarrier bool) {
 		return
 	}
 	order(c.steps).computeRaces(len(c.ranks))
-	c.isRelaxed = order(c.steps).mergeCopies(c.isMergeable) || c.isRelaxed || c.hasCounterRead()
+	c.isRelaxed = order(c.steps).mergeCopies(c.isMergeable) || c.isRelaxed || slices.ContainsFunc(c.steps, c.readsCounter)
 	maps.DeleteFunc(c.isMergeable, func(key uint64, isMergeable bool) bool {
 		_, isKnown := c.task.IsMerged[key]
 		return isMergeable && (isKnown || !c.task.MayReduce || c.task.IsExact)
@@ -109,8 +109,9 @@ func (p *phase) mergeBlocks() order {
 		last := &blocks[len(blocks)-1]
 		blockIndexes[index], last.Accesses = len(blocks)-1, append(last.Accesses, step.Accesses...)
 	}
+	hasCounterReads := slices.ContainsFunc(p.steps, p.readsCounter)
 	for index := range blocks {
-		blocks[index].Accesses = compactAccesses(blocks[index].Accesses)
+		blocks[index].Accesses, blocks[index].hasCounterReads = compactAccesses(blocks[index].Accesses), hasCounterReads
 	}
 	blocks.computeRaces(len(p.states))
 	return blocks

@@ -91,7 +91,8 @@ func (m machine) isBlocked(p program, rank int) bool {
 // compareWithEnumeration checks each bound that the search states. prepareRound is called before each round.
 func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	taskCount, classCount := 0, 0
-	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 30570, 63489, 73245, 102828, 209123, 306400} // Regression seeds.
+	// The first seeds are regression tests.
+	seeds := []uint64{1698, 1932, 2511, 4518, 7836, 11178, 30570, 63489, 73245, 92618, 102828, 209123, 306400, 1303749}
 	for index := range *programCount {
 		seeds = append(seeds, *firstSeed+index)
 	}
