@@ -53,14 +53,14 @@ func (c *connection) resendUntilAnswered(requests []wire.Request) (responses [][
 			}
 		}
 		var received [][]byte
-		received, err = c.Network.Exchange(unanswered)
+		received, err = c.Exchange(unanswered)
 		for index, response := range received {
 			responses[indexes[index]] = response
 		}
 		if !errors.Is(err, wire.ErrConnectionLost) {
 			break
 		}
-		c.Network.Sleep(backoff)
+		c.Sleep(backoff)
 	}
 	return responses, err
 }
