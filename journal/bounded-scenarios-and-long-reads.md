@@ -18,7 +18,7 @@ The figures are from 12 workloads of each family of the quick suite, in single r
 
 ## What is not exhaustive
 
-Of those 12, the bound covers 11 sequences of one call on names and 9 of two, 8 of one call on data, 7 of two and 5 of three. The others tear many
+The bound covers 12,816 of the quick suite's 31,414 workloads on the `buddy` design, which has more states than stripefs. Of those 12, it covers 11 sequences of one call on names and 9 of two, 8 of one call on data, 7 of two and 5 of three. The others tear many
 sectors: one write of 9,000 bytes on 512-byte sectors has 2^18 images. No checkpoint workload is within the bound.
 
 Long reads now see the content after every call of up to 64. Zeros at the end of a stripe can be stored or missing, which multiplied the

@@ -68,8 +68,8 @@ func (s *restartableServer) restoreBackup(own, other changeBatch) error {
 }
 
 func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
-	if err := s.host.WaitUntil(func() bool { return !s.isActivating }); s.isActive || err != nil {
-		return err
+	if s.isActive || s.isActivating { // A wait could be for itself, if a trim calls another inactive server.
+		return nil
 	}
 	s.isActivating = true
 	if !s.record.NeedsRepair {

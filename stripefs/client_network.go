@@ -84,10 +84,28 @@ func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 	}
 	if access := reply.Access; access != nil && !n.isPeer {
 		if access.Kind == readAccess {
-			access.Stamp = stamp{Boot: n.greeting.Boots[access.Server]}
+			access.Stamp = stamp{Boot: n.jobBoots[access.Server]}
 		}
 		n.accesses = append(n.accesses, *access)
 	}
+}
+
+// exchangeJobBoots is a barrier after which a rank that has made no request yet counts as old as the others.
+func (s *Session) exchangeJobBoots() ([][]byte, error) {
+	network, own := s.client.network.(*clientNetwork), []byte(nil)
+	if network.jobBoots != nil {
+		own = encodeValue(network.jobBoots)
+	}
+	values, err := s.rank.AllGather("barrier", own)
+	for _, value := range values {
+		if len(value) == 0 {
+			continue
+		}
+		if boots := new(bootVerifiers); wire.Decode(value, boots) == nil {
+			network.lowerJobBoots(boots)
+		}
+	}
+	return values, err
 }
 
 // confirmSyncs asks the metadata servers whether the syncs of the last exchange have missed a lost write.

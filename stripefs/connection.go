@@ -18,6 +18,8 @@ type connection struct {
 	// isPlain is whether the servers are from StartServer, and take no envelopes. Otherwise greeting is their first reply.
 	isPlain  bool
 	greeting responseEnvelope
+	// jobBoots are those of the earliest greeting of this client, or of one that it has met at a barrier.
+	jobBoots *bootVerifiers
 	// clientCount is the number of client IDs that have been derived from the greeting's.
 	clientCount  int
 	acknowledged [MetadataServerCount]stamp
@@ -25,20 +27,34 @@ type connection struct {
 
 // greetServers sends the client's first requests. Plain servers execute them, and the others return a greeting.
 func (c *connection) greetServers(requests []wire.Request) ([][]byte, error) {
-	for range maximumAttempts {
+	for attempt := range maximumAttempts {
 		responses, err := c.resendUntilAnswered(requests)
 		if err != nil {
 			return nil, err
 		}
 		_, isEnvelope := decodeEnvelope(responses[0], &c.greeting)
-		if c.isPlain = !isEnvelope; c.greeting.Status != inactiveStatus {
+		// The greeting lacks a restart that no client has met. A handshake reaches all servers, so it activates them first.
+		member, isMember := c.Network.(*memberNetwork)
+		isAfterHandshake := attempt == 0 && isMember && member.clusterID != ""
+		if c.isPlain = !isEnvelope; c.greeting.Status != inactiveStatus && !isAfterHandshake {
+			c.lowerJobBoots(c.greeting.Boots)
 			return responses, nil
 		}
+		c.greeting = responseEnvelope{}
 		if err := c.activateServers(); err != nil {
 			return nil, err
 		}
 	}
 	return nil, syscall.ETIMEDOUT
+}
+
+func (c *connection) lowerJobBoots(boots *bootVerifiers) {
+	if c.jobBoots == nil {
+		c.jobBoots = boots
+	}
+	for server := 0; boots != nil && server < ServerCount; server++ {
+		c.jobBoots[server] = min(c.jobBoots[server], boots[server])
+	}
 }
 
 // resendUntilAnswered waits for a server that is down as long as for a lock.
@@ -120,6 +136,9 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 				return reply.getError()
 			}
 		case reply.Status == inactiveStatus:
+			if attempt > 1 {
+				c.Sleep(maximumBackoff)
+			}
 			err = c.activateServers()
 		case reply.Status != resendStatus:
 			return nil

@@ -99,3 +99,28 @@ func TestHoleHasZerosAfterStorageServerLosesTruncate(t *testing.T) {
 	requireNoError(t, errors.Join(client.Write(file, []byte{0}, rowSize), client.Sync(file)))
 	requireNoError(t, compareContent(t, client, file, make([]byte, rowSize+1)))
 }
+
+func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	writer, _ := cluster.connectClient()
+	file := createFile(t, writer, "/field", oldData)
+	cluster.restartServer(storage3, func() {})
+	reader, _ := cluster.connectClient()
+	requireNoError(t, compareContent(t, reader, file, oldData))
+
+	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
+		session := stripefs.NewSession(rank)
+		if rank.GetIndex() == 0 {
+			err := session.GetClient().Write(file, oldData, 0)
+			cluster.restartServer(storage3, func() {})
+			return errors.Join(err, session.Barrier())
+		}
+		barrierErr := session.Barrier()
+		_, err := session.GetClient().ReadAll(file, 0, -1)
+		return errors.Join(barrierErr, err)
+	}})
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("the first request of rank 1 returned %v, expected EIO", err)
+	}
+}

@@ -16,7 +16,7 @@ var blockChecksums = Design{
 	Name: "block-checksums", Description: "storage servers keep a checksum of each synced block, which recovery verifies",
 	Edits: append([]overlay.Edit{
 		addSource(checksumFile),
-		{File: storageFile, Old: "type chunkState struct {", New: "type chunkState struct {\ndirtyBlocks set[int64]"},
+		{File: storageFile, Old: "type chunkState struct {", New: "type chunkState struct {\ndirtyBlocks set[int64]\nisInvalidating bool"},
 		{File: storageFile, Function: "startServer", Old: "return s.conf", New: formatCheckedCall("s.createSumDirectory()") + "return s.conf"},
 		{
 			File: storageFile, Function: "handleRequest", Old: "delete(s.chunks, in.ID)",

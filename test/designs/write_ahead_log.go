@@ -81,7 +81,7 @@ var metadataLog = Design{
 	Bugs: []mutants.Mutant{{
 		Name: "sync-before-write", Description: "a commit syncs the log before it writes, so only the previous group is durable",
 		Edits: []overlay.Edit{
-			{File: logFile, Old: "return l.disk.Fdatasync(logPath)", New: "return nil"},
+			{File: logFile, Old: formatCheckedCall("l.disk.Fdatasync(logPath)")},
 			{File: logFile, Old: "if err := l.disk.WriteAt(", New: "_ = l.disk.Fdatasync(logPath)\nif err := l.disk.WriteAt("},
 		},
 		// Syncing the size in place would remove the failure too.

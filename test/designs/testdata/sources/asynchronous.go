@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"syscall"
 
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/stripefs"
@@ -27,10 +28,24 @@ func listValidSteps(client *stripefs.Client, directory string) ([]Step, error) {
 			Sum:    checksum.NewCRCSum(value),
 		}
 	}
-	if isValid, err := client.VerifyRanges(checksum.CRC32, ranges); !isValid {
+	if isValid, err := client.VerifyRanges(checksum.CRC32, ranges); errors.Is(err, syscall.EIO) {
+		return steps[:len(steps)-1], nil
+	} else if !isValid {
 		return steps[:len(steps)-1], err
 	}
 	return steps, nil
+}
+
+// syncValidFile writes the data again if a storage server has restarted, and cannot vouch for it.
+func syncValidFile(file *stripefs.File) error {
+	if err := file.Sync(); err == nil {
+		return nil
+	}
+	data, err := file.ReadAt(0, stripefs.MaximumFileSize)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.WriteAt(data, 0), file.Sync())
 }
 
 // syncPreviousStep runs on rank 0 before the new step is written.
@@ -46,7 +61,7 @@ func (s *saver) syncPreviousStep() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		if err := errors.Join(syncValidFile(file), file.Close()); err != nil {
 			return err
 		}
 	}

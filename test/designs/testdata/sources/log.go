@@ -45,8 +45,11 @@ func (l *redoLog) commitRecords() error {
 	if err := l.disk.WriteAt(logPath, l.pendingRecords, l.size); err != nil {
 		return err
 	}
+	if err := l.disk.Fdatasync(logPath); err != nil {
+		return err
+	}
 	l.size, l.pendingRecords = l.size+int64(len(l.pendingRecords)), nil
-	return l.disk.Fdatasync(logPath)
+	return nil
 }
 
 // syncInPlace makes all changes durable without the log, and then empties it.

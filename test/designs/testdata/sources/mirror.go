@@ -27,6 +27,10 @@ type mirror struct {
 	// lockedChunks have a change in progress, and replicatedChunks are known to have a replica.
 	lockedChunks, replicatedChunks set[ID]
 	replicas                       *storageServer
+	// sentCounts and appliedCounts count the changes since the last sync, on the primary and on the holder of the replica. An
+	// error or a restart makes them differ, and the replica is then among staleReplicas until recovery deletes it.
+	sentCounts, appliedCounts map[ID]*uint64
+	staleReplicas             set[ID]
 }
 
 func getMirrorServer(server int) int {
@@ -86,9 +90,19 @@ func (s *storageServer) handleRequest(in *request, out *response) error {
 	}
 	// A replica stops being clean before the chunk changes, and becomes clean after the chunk is durable.
 	if in.Operation == opSyncChunk {
-		return errors.Join(s.markInheritedChunks(in), s.syncChunk(in.ID), s.forwardRequest(*in))
+		if err := errors.Join(s.markInheritedChunks(in), s.syncChunk(in.ID)); err != nil {
+			return err
+		}
+		return s.forwardRequest(*in)
 	}
-	return errors.Join(s.forwardRequest(*in), s.handleChunkRequest(in, out))
+	err := s.forwardRequest(*in)
+	if err == nil {
+		err = s.handleChunkRequest(in, out)
+	}
+	if err != nil {
+		*getOrCreate(&s.sentCounts, in.ID)++
+	}
+	return err
 }
 
 func (s *storageServer) lockChunk(id ID) error {
@@ -103,6 +117,11 @@ func (s *storageServer) lockChunk(id ID) error {
 
 func (s *storageServer) forwardRequest(in request) error {
 	in.IsForReplica = true
+	if count := getOrCreate(&s.sentCounts, in.ID); in.Operation == opSyncChunk {
+		in.Generation, *count = *count, 0
+	} else if in.Operation == opWriteChunk || in.Operation == opTrimChunk {
+		*count++
+	}
 	_, err := newPeerClient(s.host).callServer(getMirrorServer(s.index), in)
 	return err
 }
@@ -170,15 +189,34 @@ func (s *storageServer) handleReplicaRequest(in *request, out *response) error {
 	if s.replicas == nil {
 		s.replicas = &storageServer{disk: replicaDisk{s.disk}, guarantees: s.guarantees}
 	}
-	switch isClean := state == "1"; {
+	kind, err := s.disk.GetKind(path)
+	if err != nil || in.Operation == opSyncChunk && in.Generation == 0 {
+		return err
+	}
+	isClean, count := state == "1", getOrCreate(&s.appliedCounts, in.ID)
+	if !isClean && kind != disk.Absent && *count == 0 || in.Operation == opSyncChunk && in.Generation != *count {
+		s.staleReplicas.addValue(in.ID)
+	}
+	switch {
 	case in.Operation == opReadChunk && !isClean:
 		return syscall.ESTALE
+	case in.Operation == opSyncChunk && s.staleReplicas[in.ID]:
+		return nil
 	case in.Operation == opSyncChunk:
-		return errors.Join(s.replicas.syncChunk(in.ID), ignoreNotFound(s.disk.SetAttribute(path, cleanAttribute, "1")))
-	case isClean && (in.Operation == opWriteChunk || in.Operation == opTrimChunk):
-		err = errors.Join(s.disk.SetAttribute(path, cleanAttribute, "0"), s.disk.Fsync(path))
+		*count = 0
+		if err = s.replicas.syncChunk(in.ID); err != nil {
+			return err
+		}
+		return ignoreNotFound(s.disk.SetAttribute(path, cleanAttribute, "1"))
+	case in.Operation != opWriteChunk && in.Operation != opTrimChunk:
+		return s.replicas.handleChunkRequest(in, out)
+	case *count == 0 && kind != disk.Absent:
+		if err := errors.Join(s.disk.SetAttribute(path, cleanAttribute, "0"), s.disk.Fsync(path)); err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, s.replicas.handleChunkRequest(in, out))
+	*count++
+	return s.replicas.handleChunkRequest(in, out)
 }
 
 // readFromEitherCopy runs the read in c.single on the replica, or on the chunk if the replica is not clean.

@@ -45,13 +45,16 @@ func (s *storageServer) invalidateSums(id ID, start, end int64) error {
 	}
 	entries := make([]byte, max(0, endBlock-firstBlock)*sumEntrySize)
 	length, err := s.disk.ReadAt(getSumPath(id), entries, firstBlock*sumEntrySize)
-	if length == 0 || slices.Max(entries) == 0 {
+	if length == 0 || slices.Max(entries) == 0 && !s.chunks[id].isInvalidating {
 		return ignoreNotFound(err)
 	}
+	s.chunks[id].isInvalidating = true
 	if err := s.disk.WriteAt(getSumPath(id), make([]byte, length), firstBlock*sumEntrySize); err != nil {
 		return err
 	}
-	return s.disk.Fdatasync(getSumPath(id))
+	err = s.disk.Fdatasync(getSumPath(id))
+	s.chunks[id].isInvalidating = err != nil
+	return err
 }
 
 func (s *storageServer) invalidateTrimmedSums(id ID, newSize int64) error {
@@ -119,7 +122,7 @@ func verifyBlock(context task.Context, server int, id ID, block int64) error {
 	entry := make([]byte, sumEntrySize)
 	_, err := context.GetDisk(server).ReadAt(getSumPath(id), entry, block*sumEntrySize)
 	length := int64(binary.BigEndian.Uint32(entry))
-	if err != nil || length == 0 {
+	if err != nil || length == 0 || binary.BigEndian.Uint32(entry[4:]) == 0 { // A short write can omit the CRC.
 		return err
 	}
 	chunk := verified.OpenDiskFile(context, server, getChunkPath(id))
