@@ -57,14 +57,4 @@ Each of these passed the first thousand random programs.
 - Source sets assume that a reversal leaves the later step's footprint as it is. A refused `mkdir` commutes with a
   listing and a successful one does not, so a sleeping rank's own footprint is compared with the execution too.
 
-## What still explodes
-
-- Each result of a read is a class, even if the script treats them alike.
-- A poll on the length of a listing tries every subset of the names.
-- Merging at a barrier needs equal effects, and one order of those after an unsynced change. A leader that writes its
-  number multiplies the classes in each step, and so do elections without barriers.
-- Ranks are interchangeable only until their first step in a phase.
-- A race for a `mkdir` in each step without a barrier has ranks^steps classes, although every winner leaves the same
-  files. One graph for all would need an edge from any one of several calls.
-- Eight ranks that retry a lock for three cache entries cover one preemption: every order of the ranks that take the lock
-  after the entry exists is a class.
+unobserved-races.md has the later reductions, and what still explodes.

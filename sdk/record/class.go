@@ -39,6 +39,8 @@ type ClassStep struct {
 	// Predecessors index Class.Steps: the steps of other ranks in Phase that directly precede this one.
 	Predecessors []int
 
+	// counterReads are further predecessors in a linearization, which could otherwise leave the class.
+	counterReads       []int
 	operationID        int
 	isChange, isReturn bool
 	// timeouts are those of the iterations that end after the step.
@@ -164,6 +166,9 @@ func removeErasedSteps(steps []ClassStep, order []schedule.OrderedStep) (retaine
 		}
 		for _, earlier := range order[index].Predecessors {
 			step.Predecessors = append(step.Predecessors, newIndexes[earlier])
+		}
+		for _, earlier := range order[index].CounterReads {
+			step.counterReads = append(step.counterReads, newIndexes[earlier])
 		}
 		newIndexes[index], retained = len(retained), append(retained, step)
 	}

@@ -113,8 +113,9 @@ func (l *linearization) listEnabledSteps() (enabled []int) {
 		return nil
 	}
 	phase := l.steps[enabled[0]].Phase
+	isPending := func(earlier int) bool { return !l.isSelected[earlier] }
 	return slices.DeleteFunc(enabled, func(index int) bool {
-		return l.steps[index].Phase > phase ||
-			slices.ContainsFunc(l.steps[index].Predecessors, func(earlier int) bool { return !l.isSelected[earlier] })
+		return l.steps[index].Phase > phase || slices.ContainsFunc(l.steps[index].Predecessors, isPending) ||
+			slices.ContainsFunc(l.steps[index].counterReads, isPending)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 var (
@@ -110,6 +111,35 @@ def run(io, rank):
 	if result := searchScript(t, source, 32, stripefs.DescribeRequest); !result.IsComplete || result.classCount != 1 {
 		t.Errorf("the search has %+v, expected a complete one with 1 class", result)
 	}
+}
+
+func TestPollOnAShrinkingListCoversOnePreemption(t *testing.T) {
+	const source = `ranks = 8
+def run(io, rank):
+    io.create("/%d" % rank)
+    pending = range(ranks) if rank == 0 else []
+    while pending:
+        pending = [other for other in pending if not io.exists("/%d" % other)]
+`
+	var violation error
+	if result := searchScript(t, source, 500, stripefs.DescribeRequest); !result.IsComplete && result.PreemptionCount < 1 {
+		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	}
+	testutil.ExpectKnownBug(t, "each order in which the list shrinks is a class", violation)
+}
+
+func TestCommitByTheLastRankNeedsFewExecutionsPerClass(t *testing.T) {
+	const source = `ranks = 10
+def run(io, rank):
+    io.create("/%d" % rank)
+    if len(io.list_dir("/")) == ranks:
+        io.mark("saved")
+`
+	var violation error
+	if result := searchScript(t, source, 600, stripefs.DescribeRequest); !result.IsComplete && result.PreemptionCount < 1 {
+		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	}
+	testutil.ExpectKnownBug(t, "the 55 classes with one preemption take thousands of executions", violation)
 }
 
 const randomScriptFormat = `ranks = 2

@@ -16,6 +16,8 @@ type OrderedStep struct {
 	HasCopiedEffect bool
 	// Predecessors are the steps that directly precede this one.
 	Predecessors []int
+	// CounterReads need not precede this step, but keep their results in each order in which they do.
+	CounterReads []int
 	// EffectPredecessors are, for an effect, the effects that precede it with no other effect between them.
 	EffectPredecessors []int
 }

@@ -115,7 +115,11 @@ func (e *effectOrder) appendSteps(steps []OrderedStep) []OrderedStep {
 	for index, step := range e.steps {
 		added := OrderedStep{IsErased: step.isErased, HasCopiedEffect: step.hasCopiedEffect}
 		for _, earlier := range step.races {
-			if !e.steps[earlier].isErased && !slices.Contains(step.counterReads, earlier) {
+			switch {
+			case e.steps[earlier].isErased:
+			case slices.Contains(step.counterReads, earlier):
+				added.CounterReads = append(added.CounterReads, offset+earlier)
+			default:
 				added.Predecessors = append(added.Predecessors, offset+earlier)
 			}
 		}
