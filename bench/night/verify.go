@@ -108,9 +108,11 @@ func verifyReport(workload Workload, jobReport report.Report) error {
 // each one that does not reproduce.
 func (v *Verification) ReplayWitnesses(ctx context.Context, crashcutPath, witnessDirectory string, reports []report.Report) {
 	var paths []string
+	var findings []report.Finding
 	for _, jobReport := range reports {
 		for _, finding := range jobReport.Findings {
 			paths = append(paths, filepath.Join(witnessDirectory, witness.GetFileName(jobReport.Name, finding.ID)))
+			findings = append(findings, finding)
 		}
 	}
 	failures := make([]error, len(paths))
@@ -121,6 +123,8 @@ func (v *Verification) ReplayWitnesses(ctx context.Context, crashcutPath, witnes
 			command := exec.CommandContext(ctx, crashcutPath, "replay", path)
 			if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 {
 				failures[index] = fmt.Errorf("%s does not reproduce (%s): %s", path, describeExit(err), output)
+			} else if err := compareReplay(findings[index], string(output)); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", path, err)
 			}
 			return nil
 		})

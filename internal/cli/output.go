@@ -76,7 +76,7 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 		r.writeWitnesses(ctx, origin.blobs, jobs)
 	}
 	if r.flags.isJSON {
-		r.addErrors(writeJSON(r.stdout, batch, r.baseline))
+		r.addErrors(writeJSON(r.stdout, batch))
 	}
 	// JSON has one line per job. The other outputs have totals, which count every input.
 	slices.SortFunc(r.rejectedInputs, func(a, b api.Job) int { return cmp.Compare(a.Report.Error, b.Report.Error) })
@@ -232,7 +232,7 @@ type jsonRisk struct {
 	UncheckedStates report.Count `json:"unchecked_states"`
 }
 
-func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) error {
+func writeJSON(output io.Writer, batch render.Batch) error {
 	encoder := json.NewEncoder(output)
 	var failures error
 	for _, jobReport := range batch.Reports {
@@ -241,7 +241,7 @@ func writeJSON(output io.Writer, batch render.Batch, baseline []report.Report) e
 		}
 		line := jsonReport{Report: jobReport, Changes: map[string]triage.Change{}}
 		line.Verdict = batch.Risks.GetVerdict(jobReport)
-		for _, earlier := range baseline {
+		for _, earlier := range batch.Baseline {
 			for index := 0; earlier.Name == jobReport.Name && index < len(earlier.Findings); index++ {
 				line.Changes[earlier.Findings[index].ID] = triage.Known // batch.Causes has the earlier findings with any other mark.
 			}

@@ -49,7 +49,7 @@ func (r *reporter) streamReport(ctx context.Context, origin jobOrigin, current a
 	}
 	batch := r.newBatch(origin)
 	if batch.Reports = []report.Report{current.Report}; r.flags.isJSON {
-		r.addErrors(writeJSON(output, batch, nil))
+		r.addErrors(writeJSON(output, batch))
 	} else {
 		r.addErrors(render.WriteJobText(output, batch, current.Report, r.hasColor()))
 	}
@@ -62,7 +62,8 @@ func (r *reporter) newBatch(origin jobOrigin) render.Batch {
 		return r.formatReplayCommand(origin, jobReport, finding)
 	}
 	return render.Batch{
-		Gate: r.flags.gate, HasDetails: r.flags.hasDetails, BaselineName: r.baselineName, Risks: r.risks, PrintedJobIDs: r.printedJobIDs,
+		Gate: r.flags.gate, HasDetails: r.flags.hasDetails, Baseline: r.baseline, BaselineName: r.baselineName,
+		Risks: r.risks, PrintedJobIDs: r.printedJobIDs,
 		GetReplayCommand: getReplayCommand, GetContinueCommand: origin.describeContinueCommand,
 	}
 }

@@ -40,7 +40,9 @@ func listMessages(t *testing.T, path string) (messages []string) {
 func TestEachMessageOfADisagreementIsRecognized(t *testing.T) {
 	const minimumMessageCount = 8
 	topic, messageCount := regexp.MustCompile(`(?i)determinis|audit.*fail`), 0
-	for _, directory := range []string{"class/*", "count/*", "explicit", "explicit/*", "job/*", "result/report"} {
+	for _, directory := range []string{
+		"checker", "checker/*", "class/*", "contract/*", "count/*", "explicit", "job/*", "recorder", "result/report",
+	} {
 		for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join("..", directory, "*.go")))(t) {
 			if strings.HasSuffix(path, "_test.go") {
 				continue

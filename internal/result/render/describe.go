@@ -16,7 +16,8 @@ type Batch struct {
 	Gate
 	// HasDetails is the value of --details.
 	HasDetails bool
-	// BaselineName names the earlier batch to which the marks of Causes refer.
+	// Baseline is the earlier batch to which the marks of Causes refer.
+	Baseline     []report.Report
 	BaselineName string
 	// PrintedJobIDs has the jobs that are already on standard output.
 	PrintedJobIDs map[string]bool

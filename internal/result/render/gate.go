@@ -55,7 +55,7 @@ func (b Batch) GetGateVerdict(jobReport report.Report) report.Verdict {
 // getNewFindingVerdict treats known findings as accepted. A finding that may be new, or a state that may hide one, never passes.
 func (b Batch) getNewFindingVerdict(jobReport report.Report) report.Verdict {
 	verdict := report.VerdictAccepted
-	if !triage.HasAllFindings(jobReport) || b.Risks.HasUnacceptedContribution(jobReport) {
+	if !triage.HasAllFindings(jobReport) || b.Risks.HasUnacceptedContribution(triage.OmitKnownContributions(jobReport, b.Baseline)) {
 		verdict = report.VerdictUnknown
 	}
 	for _, finding := range jobReport.Findings {

@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"reflect"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/result/report"
@@ -26,4 +27,17 @@ func (r Risks) HasUnacceptedFinding(jobReport report.Report) bool {
 // HasUnacceptedContribution reports whether a job needs an assumption that is not accepted, and that no finding lists.
 func (r Risks) HasUnacceptedContribution(jobReport report.Report) bool {
 	return slices.ContainsFunc(jobReport.Contributions, func(c report.Contribution) bool { return !r.unexpired.ImpliesAll(c.Assumptions) })
+}
+
+// OmitKnownContributions returns jobReport without the contributions that its predecessor in baseline has too.
+func OmitKnownContributions(jobReport report.Report, baseline []report.Report) report.Report {
+	for _, earlier := range baseline {
+		if earlier.Name != jobReport.Name {
+			continue
+		}
+		jobReport.Contributions = slices.DeleteFunc(slices.Clone(jobReport.Contributions), func(c report.Contribution) bool {
+			return slices.ContainsFunc(earlier.Contributions, func(known report.Contribution) bool { return reflect.DeepEqual(known, c) })
+		})
+	}
+	return jobReport
 }
