@@ -30,8 +30,18 @@ Only the last was built.
   Checksums of the ranges would also spare a process kill, but a partial overwrite invalidates them.
 - Reads of lost bytes fail only in jobs that ran before the loss. Otherwise no restarted program could read its log to find the valid prefix.
 
+## Cost
+
+Twelve processes on loopback and tmpfs, with their start and stop, in core-seconds of three alternating runs on a loaded machine:
+
+| job | before | after |
+|---|---|---|
+| 4 ranks save 5 steps of 4 MB each | 1.2 to 1.3 | 1.5 to 1.6 |
+| 2 ranks create and write 1,000 small files each | 2.2 to 2.4 | 5.7 to 6.0 |
+
 ## What went wrong
 
+- `SyncAll` reported every lost write, and each `stripefs run` begins with it, so one loss stopped all later jobs. It now omits earlier jobs' losses.
 - The search for faults found that the metadata code assumed that a failed `create` or `rename` has no effect (`atomic_disk.go`), and that a repeated
   sync skipped a synced length whose own `fsync` had failed.
 - A truncate did not clear the loss of a chunk that no longer existed.

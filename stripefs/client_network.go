@@ -83,9 +83,7 @@ func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 		n.mustComplete, n.trimBoots = n.mustComplete || decodeMessage[response](reply.message).Errno == 0, reply.Boots
 	}
 	if access := reply.Access; access != nil && !n.isPeer {
-		if access.Kind == readAccess {
-			access.Stamp = stamp{Boot: n.jobBoots[access.Server]}
-		}
+		access.JobBoot = n.jobBoots[access.Server]
 		n.accesses = append(n.accesses, *access)
 	}
 }

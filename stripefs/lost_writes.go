@@ -28,9 +28,11 @@ type chunkAccess struct {
 	// Chunk is 0 for the sync of a whole server.
 	Chunk      ID
 	Start, End int64
-	// Stamp is that of the change itself, or of the last one before a sync. A client replaces that of a read by the time
-	// of its own start. It is zero for the trim of a missing chunk. Durable is bootRecord.Durable.
+	// Stamp is that of the change itself, or of the last one before a read or sync. It is zero for the trim of a missing chunk.
+	// Durable is bootRecord.Durable.
 	Stamp, Durable stamp
+	// JobBoot is the server's boot verifier at the start of the client's job.
+	JobBoot uint64
 	// ReplacesLoss is whether the change has overwritten or cut off a lost write.
 	ReplacesLoss bool
 }
@@ -120,7 +122,7 @@ func (s *restartableServer) applyAccesses(in *request, accesses []chunkAccess) e
 		case in.Operation == opGetSize && access.Kind == readAccess:
 			// A client that has started after the loss sees what has survived, as after any crash.
 			for _, lost := range s.lostWrites.groups[in.ID] {
-				if access.overlapsChange(lost) && lost.Stamp.isAfter(access.Stamp) {
+				if access.overlapsChange(lost) && lost.Stamp.Boot >= access.JobBoot {
 					return newLostWriteError(access.Server)
 				}
 			}
@@ -156,11 +158,13 @@ func (s *restartableServer) confirmSync(file ID, accesses []chunkAccess) (err er
 	return err
 }
 
-// hasLostWrite includes a lost write whose replacement is not yet durable.
+// hasLostWrite includes a lost write whose replacement is not yet durable. The sync of a whole server omits the losses before
+// its job, because no job could otherwise get past its setup to repair them.
 func (s *restartableServer) hasLostWrite(file ID, access chunkAccess) bool {
 	for _, changes := range []*changeTable{&s.lostWrites, &s.unsyncedChanges} {
 		for _, change := range changes.groups[file] {
-			if access.overlapsChange(change) && (changes == &s.lostWrites || change.ReplacesLoss) {
+			isOfEarlierJob := access.Chunk == 0 && change.Stamp.Boot < access.JobBoot
+			if access.overlapsChange(change) && !isOfEarlierJob && (changes == &s.lostWrites || change.ReplacesLoss) {
 				return true
 			}
 		}

@@ -78,6 +78,7 @@ func TestSyncOfNextJobFailsAfterStorageServerLosesChunk(t *testing.T) {
 	writer, _ := cluster.connectClient()
 	file := createFile(t, writer, "/field", oldData)
 	cluster.restartServer(storage3, func() { requireNoError(t, os.Remove(cluster.findLocalPath("storage3/chunks/*"))) })
+	runStripefs(t, "run", cluster.getServersFlag(), everyCallScript) // Its setup ends with a sync of all servers.
 	publisher, _ := cluster.connectClient()
 	for range 2 {
 		if err := publisher.Sync(file); !errors.Is(err, syscall.EIO) {
