@@ -52,8 +52,8 @@ So the cost is quadratic in the length of a workload, and the suites use short o
 - Executions that differ only in the description of the fault, as `EIO` and `ENOSPC` often do, are evaluated once per unit.
 - Only the first execution of a unit with a given finding gets a job with witnesses and an audit. The others are counted in the target.
 
-The quick suite has 116 workloads with 22,990 faults. They took 224 core-seconds on a loaded machine
-(`go test ./test/mutants -run SurvivesEveryFault -fault-suite quick -v`), before short writes were limited to sector boundaries.
+The quick suite has 116 workloads with 22,876 faults. They took 224 core-seconds on a loaded machine
+(`go test ./test/mutants -run SurvivesEveryFault -fault-suite quick -v`).
 
 ## Go programs
 

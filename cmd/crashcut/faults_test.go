@@ -89,7 +89,7 @@ def run(io, rank):
         io.fsync(file)
         io.fsync_dir("/")
         io.create("/ready")
-    for _ in range(50):
+    for _ in range(10):
         if io.exists("/ready"):
             return
     fail("timeout")

@@ -139,7 +139,7 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 			defer state.memory.resumeThread(thread)
 			result, err := method.(*starlark.Builtin).CallInternal(thread, positional, keywords)
 			if delaysPolls {
-				if delay := polls.getDelay(name, positional, err != nil, getPollLimit(rank)); delay > 0 {
+				if delay := polls.getDelay(name, positional, err != nil, rank); delay > 0 {
 					rank.Sleep(delay)
 				}
 			}
