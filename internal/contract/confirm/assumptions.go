@@ -1,6 +1,8 @@
 package confirm
 
 import (
+	"slices"
+
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
@@ -23,19 +25,21 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) 
 	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules), nil
 }
 
-// describeTail attributes tail to the first write that extends it. Without one, it can only cut what a truncate removes.
+// describeTail attributes tail to the first write that extends it, and its loss to the last truncate that cuts data there.
 func (x *classIndex) describeTail(tail graph.Change) explain.Tail {
-	calls := x.graph.Trace.Calls
+	calls, hasData := x.graph.Trace.Calls, false
 	described := explain.Tail{Extension: tail.Node, Begin: x.graph.GetEventNode(calls[tail.Call].Begin), Truncate: finding.NoNode}
-	for _, index := range tail.ExtendingCalls {
+	for _, index := range slices.Backward(tail.ExtendingCalls) {
 		if nodes := x.callNodes[index]; len(nodes) > 0 {
 			described.Extension = nodes[0]
-			return described
 		}
 	}
 	for index := range calls[:tail.Call+1] {
-		call := &calls[index]
-		if call.FileID == tail.FileID && (call.Name == "truncate" || call.Name == "create") && len(x.callNodes[index]) > 0 {
+		switch call := &calls[index]; {
+		case call.FileID != tail.FileID:
+		case call.Name == "write":
+			hasData = hasData || call.Offset+int64(len(call.Data)) > tail.Offset
+		case hasData && (call.Name == "truncate" || call.Name == "create") && call.Offset <= tail.Offset && len(x.callNodes[index]) > 0:
 			described.Truncate = x.callNodes[index][0]
 		}
 	}
