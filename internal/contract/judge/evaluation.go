@@ -42,7 +42,7 @@ type evaluation struct {
 	selector *Selector
 	item     Item
 	class    *record.Class
-	// hasRestart is set once the phases of the program are known to have one.
+	// hasRestart is valid after addCauses.
 	hasRestart bool
 	// isReplaceable means that the last retained execution is that of retainNewBehavior.
 	isReplaceable bool
@@ -64,6 +64,7 @@ func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error)
 	e.Class, e.RecordingWork = class.Result, MeasureRecording(class.Trace)
 	if item.IsKnownClass || !s.Progress.Search.HasClass(class.Result) {
 		s.declareExecution(class.Trace)
+		e.verifyGuarantees()
 		err = e.evaluateClass()
 	}
 	return e.Outcome, err
@@ -78,9 +79,6 @@ func (e *evaluation) evaluateClass() error {
 	options := explore.Options{
 		RunBudget: e.selector.getRunBudget(), Part: e.item.Part, Ranks: e.item.Ranks,
 		WorkBudget: explore.DefaultWorkBudget + partFactor*e.RecordingWork,
-	}
-	if (e.item.UsesGuarantees || e.hasRestart) && !e.item.IsSecondCrash && e.item.Part == nil {
-		e.verifyGuarantees()
 	}
 	e.class.Trace.System.Guarantees = e.item.getGraphGuarantees()
 	if e.item.IsSecondCrash {
@@ -98,10 +96,6 @@ func (e *evaluation) evaluateClass() error {
 		return err
 	}
 	phases, isComplete := e.buildPhases(g)
-	if !e.hasRestart && !e.item.UsesGuarantees && e.item.Part == nil && slices.ContainsFunc(phases, isRestart) {
-		e.hasRestart = true
-		return e.evaluateClass()
-	}
 	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
 	if err != nil {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.

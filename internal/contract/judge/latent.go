@@ -13,15 +13,15 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// A class is first evaluated on the bare contract. Only if it does not pass there does it rely on guarantees, which are
-// then tested on its own execution. A failure of the bare contract that real servers lack is a latent finding.
+// A class is first evaluated on the bare contract, and with all guarantees only if it does not pass there. A failure of
+// the bare contract that real servers lack is a latent finding.
 // See journal/latent-findings.md.
 
 // bareBudgetDivisor reduces the run budget of the first crashes on the bare contract, on which no verdict depends.
 const bareBudgetDivisor = 8
 
-// getGraphGuarantees returns those of the contract graph of i. A restart takes several times as long without the ones that
-// bound the contents of a file, so it has those from the start.
+// getGraphGuarantees returns those of the contract graph of i. The bare contract keeps the ones that bound the contents
+// of a file, without which a shared file takes ten times as long.
 func (i Item) getGraphGuarantees() trace.Guarantees {
 	if !i.UsesGuarantees {
 		i.Guarantees.OrdersDirectory, i.Guarantees.SyncsVisibleCalls, i.Guarantees.SyncedRenames = false, false, trace.NoRenames
@@ -29,8 +29,11 @@ func (i Item) getGraphGuarantees() trace.Guarantees {
 	return i.Guarantees
 }
 
-// verifyGuarantees sets Item.Guarantees.
+// verifyGuarantees sets Item.Guarantees in the first item of a class, from which the others inherit them.
 func (e *evaluation) verifyGuarantees() {
+	if e.item.IsKnownClass {
+		return
+	}
 	if e.item.Guarantees = e.selector.Progress.Guarantees; e.hasSeveralRanks() {
 		e.item.Guarantees = e.selector.oracle.VerifyGuarantees(e.class.Trace, e.item.Guarantees)
 	}
