@@ -50,7 +50,5 @@ Each row is the exploration and explanation of one execution, directly before an
 
 ## Open
 
-- A written value that depends on many independent files, such as a list of the valid ones, is enumerated. With 8 ranks that takes 1.7;
-  with 12 it had not finished after 50 s.
 - A copy that resumes at any of k offsets takes k² writes. Three files of 46 chunks had not finished after 60.
 - `restart` is one task, so every shard repeats it, unless its ranks are [independent](rank-groups.md).

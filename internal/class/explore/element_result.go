@@ -54,14 +54,19 @@ func minimizeGuards(table *guard.Table, variable *textVariable) *textVariable {
 	const attemptLimit = 4
 	var results []queryResult[string]
 	var guards []guard.Guard
-	largeCount := 0
 	for result, condition := range variable.VisitCases {
-		if largeCount < attemptLimit && result.err == nil {
-			if condition = table.Minimize(condition); table.IsLarge(condition) {
+		results, guards = append(results, result), append(guards, condition)
+	}
+	// On a contract graph, two results have large guards only through the size of a file that many ranks extend, which has no smaller form.
+	if len(guards) == 2 && table.GetGraph().Trace.HasMarkerServers {
+		return branch.NewVariable(results, guards)
+	}
+	for index, largeCount := 0, 0; index < len(guards) && largeCount < attemptLimit; index++ {
+		if results[index].err == nil {
+			if guards[index] = table.Minimize(guards[index]); table.IsLarge(guards[index]) {
 				largeCount++
 			}
 		}
-		results, guards = append(results, result), append(guards, condition)
 	}
 	return branch.NewVariable(results, guards)
 }

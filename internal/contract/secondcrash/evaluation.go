@@ -126,10 +126,10 @@ func evaluatePairs(
 		if err != nil {
 			return nil, err
 		}
-		whole := scope{ranks: append([]int(nil), options.Ranks...), condition: table.And(roots...)}
 		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}, program: program}
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
 		e.program.Oracle, e.solverBudget = selectPhases(program.Oracle), int(min(e.runBudget, 1<<30))*solverStepsPerRun
+		whole := e.newScope(append([]int(nil), options.Ranks...), table.And(roots...), variableCounts{})
 		used, err := e.exploreScope(whole)
 		if err != nil {
 			return nil, err

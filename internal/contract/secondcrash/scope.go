@@ -5,8 +5,10 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
@@ -21,12 +23,31 @@ type scope struct {
 	// ranks is nil for all ranks, and condition selects the first crashes.
 	ranks     []int
 	condition guard.Guard
+	// assumption is a part of condition, under which the exploration runs.
+	assumption guard.Guard
 	// isCase means that condition comes from crash.cases.
 	isCase bool
 	// window is explore.Domain.Window.
 	window guard.Guard
 	// reserved are the variables of the ranks that have restarted earlier.
 	reserved variableCounts
+}
+
+// newScope assumes only the conjuncts of condition that concern ranks. Each search would otherwise satisfy those of all other ranks too.
+func (e *Evaluation) newScope(ranks []int, condition guard.Guard, reserved variableCounts) scope {
+	s := scope{ranks: ranks, condition: condition, assumption: condition, reserved: reserved}
+	if conjuncts, isNegated := e.Table.GetOperands(condition); ranks != nil && !isNegated && len(conjuncts) > 1 {
+		g := e.Table.GetGraph()
+		s.assumption = e.Table.And(slices.DeleteFunc(slices.Clone(conjuncts), func(conjunct guard.Guard) bool {
+			concernsRanks := false
+			e.Table.VisitLiterals(conjunct, func(node persistence.Node, _ bool) {
+				call := g.Trace.Events[g.GetEvent(node)].Call
+				concernsRanks = concernsRanks || call != trace.None && slices.Contains(ranks, int(g.Trace.Calls[call].Rank))
+			})
+			return !concernsRanks
+		})...)
+	}
+	return s
 }
 
 // exploreScope adds the leaves of s to e. It returns the number of variables that s and the earlier ranks need. If
@@ -43,20 +64,23 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	}}
 	program.Oracle = slices.Concat([]task.Phase{setCrash}, program.Oracle)
 	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
-	result, err := explore.FindClassesWithin(e.Table, program, options, explore.Domain{Condition: s.condition, Window: s.window})
+	result, err := explore.FindClassesWithin(e.Table, program, options, explore.Domain{Condition: s.assumption, Window: s.window})
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks
 	used = c.countUsedVariables()
 	mayContinue := func() bool { return err == nil && !e.HasDependentRanks && !used.exceedsCounts(c.variableCounts) }
 	switch {
 	case c.needsSingleRanks:
 		for index := 0; index < len(s.ranks) && mayContinue(); index++ {
-			used, err = e.exploreScope(scope{ranks: s.ranks[index : index+1], condition: s.condition, reserved: used})
+			used, err = e.exploreScope(e.newScope(s.ranks[index:index+1], s.condition, used))
 		}
 	case c.cases != nil:
 		for index := 0; index < len(c.cases) && mayContinue(); index++ {
 			var needed variableCounts
 			selected := guard.Guard(c.cases[index])
-			needed, err = e.exploreScope(scope{s.ranks, e.Table.And(s.condition, selected), true, e.Table.BuildWindow(selected), s.reserved})
+			needed, err = e.exploreScope(scope{
+				ranks: s.ranks, condition: e.Table.And(s.condition, selected), assumption: e.Table.And(s.assumption, selected),
+				isCase: true, window: e.Table.BuildWindow(selected), reserved: s.reserved,
+			})
 			used = variableCounts{max(used.steps, needed.steps), max(used.losses, needed.losses)}
 		}
 	default:
@@ -64,6 +88,9 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 			if s.isCase {
 				change.Selector = task.Condition(e.Table.And(s.condition, guard.Guard(change.Selector)))
 			}
+		}
+		for index, leaf := range result.Leaves {
+			result.Leaves[index].Guard = e.Table.And(leaf.Guard, s.condition)
 		}
 		e.Leaves, e.Coverage = append(e.Leaves, result.Leaves...), append(e.Coverage, result.Coverage...)
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
