@@ -54,5 +54,5 @@ returned. The other remains, below.
 
 - A second crash must be confirmed only once per assertion. Its other causes get one derivation each, in the first class that fails.
 - The syncs that surviving data needs are chosen greedily. A wrong choice leaves the failure unresolved, and never refutes it.
-- Extensions commute, so a class does not say which of two writes has raised a size. Only the recorded one can refute the loss of an earlier name.
+- Extensions commute, so a class does not say which of two writes has raised a size. A size refutes a loss only if it does so for each of them.
 - `continue` repeats the search from its start.

@@ -18,7 +18,27 @@ of the same two source lines. This repeats until the class is unsatisfiable. Eac
 behind a skipped `fail`. A rule is qualified by offset, ordinal or server only where similar calls need no edge.
 
 The test is sufficient, not necessary: handwritten rules that exclude the failures by other edges do not accept them.
-It covers the recorded executions and restarts, not the schedules that were evaluated only on the contract graph.
+
+## All schedules
+At first the proof covered only recorded executions. The selection retains one execution per cause, which is a pair of lines, while a rule names
+paths and offsets. So a rule for offset 4096 also accepted the loss of offset 0 in another schedule.
+
+| option | result |
+|---|---|
+| Make the rules the causes, and retain an execution for each remainder | Not built. A race among 64 ranks would retain up to 64 executions. |
+| Restart real servers for each remaining pair of crashes | Built first. Each restart added one rank, so 16 ranks gave 60 rules and then `none`. |
+| Add the rules' edges to each contract graph, and continue the search for edges there | Chosen for one crash. |
+| Copy a rule of `restart` to the calls that differ only in numbers, and restart servers only for what remains | Chosen for pairs. With small files, the 16 ranks need 6 rules. |
+
+The added rules come from the contract graph, so one can concern a loss that no placement has. That asks for more, never for less.
+
+- `A atomic with B` was read as the nearest `A` of the whole pattern. A pattern implies each expansion, so it is the nearest of each path.
+- The loss of a sector's tail needs no persisted node, which gave the rule `start atomic with write`. It now counts as an effect of the truncate.
+- 16 ranks that each replay 2 MB in `restart` exceeded the solver's budget, and got `none`.
+
+Iterating the assumptions does not reveal a cause inside the window of another (`TestCauseInsideTheWindowOfAnotherIsFound`). The rule
+`start atomic with create /log` removes every crash of the window, so the job does pass under it. Finding the inner cause needs a state that no crash
+has: the log without the calls that precede it. That was not built.
 
 ## What failed
 - Edges alone accepted a `restart` that destroys another file after the same crash. Such rules now name the damaged files.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
@@ -128,5 +129,35 @@ func TestOrderOfATruncateIsWithdrawnFromAClientThatRemovesTheLastPageFirst(t *te
 		if verified.OrdersTruncate != expected {
 			t.Errorf("a truncate that first sets the size %d keeps %+v, expected OrdersTruncate %v", firstSize, verified, expected)
 		}
+	}
+}
+
+func TestGuaranteeThatOnlyAnotherClassBreaksIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+def setup(io):
+    for path in ["/a", "/b", "/c", "/e"]:
+        io.mkdir(path)
+def run(io, rank):
+    if rank == 1:
+        for path in ["/a/x", "/b/x", "/c/x"]:
+            io.create(path)
+    elif not io.exists("/a/x") and io.exists("/b/x") and not io.exists("/c/x"):
+        io.create("/e/data")
+        io.create("/e/done")
+def check(io):
+    if io.exists("/e/done") and not io.exists("/e/data"):
+        fail("reordered")
+`
+	misdeclared := definition
+	misdeclared.GetGuarantees = func([]trace.Server) trace.Guarantees { return trace.Guarantees{OrdersDirectory: true} }
+	executions := recordScript(t, source, workload.Options{NewSelector: misdeclared.NewSelector, ExecutionLimit: 1, MetadataModel: "unordered"})
+	if !misdeclared.VerifyGuarantees(executions[0]).OrdersDirectory {
+		t.Fatal("the first execution breaks OrdersDirectory, expected only another class to")
+	}
+	// The new call sites retain the failing execution in any case. The graph must not call its failure hidden.
+	if summary := finding.DecodeContractSummary(executions[0].Execution); len(summary.LatentFindings) > 0 || len(summary.Contributions) == 0 {
+		t.Errorf("the contract graphs have the result %+v, expected a confirmed finding and no latent one", summary.ContractSummary)
 	}
 }

@@ -118,6 +118,11 @@ func (b Batch) DescribeLimits(jobReport report.Report) []Field {
 	if jobReport.Coverage.HasKind(report.OlderEngine) {
 		fields = append(fields, Field{"Note", "The job was submitted before an upgrade, and its engine misses failures. Submit it again."})
 	}
+	for _, further := range jobReport.Contributions {
+		if _, missing := b.Risks.MatchFinding(report.Finding{Assumptions: further.Assumptions}); len(missing) > 0 {
+			fields = append(fields, Field{"Not accepted", strings.Join(missing, "\n")})
+		}
+	}
 	for _, entry := range jobReport.Unexplorable {
 		fields = append(fields, Field{"Unexplorable", DescribeUnexplorable(entry)})
 	}
