@@ -116,9 +116,9 @@ type Progress struct {
 	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
 	HasJudgedStorage, HasStorageFailure bool
 
-	LacksGraph, IsSampling, IsSearchAborted bool
-	ItemCount, ClassCount, RefutationCount  int
-	Work                                    explore.Work
+	LacksGraph, IsSearchAborted            bool
+	ItemCount, ClassCount, RefutationCount int
+	Work                                   explore.Work
 }
 
 // addOutcome removes the first item of the queue, unless outcome is outdated.
@@ -173,8 +173,7 @@ func (p *Progress) refillQueue(runBudget int64) {
 	hasVerdict := bound.PreemptionCount >= 1 || p.HasStorageFailure ||
 		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
 		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
-	if hasVerdict && !p.IsSampling && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
-		p.IsSampling = true
+	if hasVerdict && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.Search.BeginSampling()
 	}
 	if p.Work/requiredWorkPerRun > runBudget {

@@ -85,7 +85,7 @@ func (s *Search) RequireOneJournal() {
 }
 
 func (s *Search) resetFrontier() {
-	s.Generation++
+	s.Generation, s.IsSampling = s.Generation+1, false
 	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead
 	s.addTask(Task{MayReduce: true})
 	s.addTask(Task{IsBounded: true})
@@ -114,11 +114,8 @@ func (s *Search) findOpenLevel() int {
 	return index
 }
 
-// BeginSampling makes TakeTasks return random priority schedules, which leave the bound as it is.
+// BeginSampling makes TakeTasks return random priority schedules, which leave the bound as it is, until a restart.
 func (s *Search) BeginSampling() { s.IsSampling = true }
-
-// EndSampling makes TakeTasks continue the systematic search.
-func (s *Search) EndSampling() { s.IsSampling = false }
 
 // TakeTasks returns tasks that can run in any order, or none if the search is complete. AddResult must have been
 // called for each earlier task.

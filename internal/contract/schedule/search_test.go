@@ -185,3 +185,12 @@ func TestSamplesFindAnOutcomeBeyondTheBound(t *testing.T) {
 		t.Errorf("isFound is %v with %+v, expected the order with 4 preemptions and no bound", isFound, bound)
 	}
 }
+
+func TestRestartDuringSamplingResumesTheSystematicSearch(t *testing.T) {
+	search := NewSearch(0)
+	search.BeginSampling()
+	search.RequireExactClasses()
+	if tasks := search.TakeTasks(); len(tasks) != 1 || tasks[0].Sample != nil {
+		t.Errorf("TakeTasks returned %d tasks, expected the first one of the systematic search", len(tasks))
+	}
+}
