@@ -13,6 +13,8 @@ stripefs recover disks
 
 # A checker is one file, so this one includes the shell function and the workload.
 cat "$cluster" - >checker.sh <<END
+# At the start of a job, all servers change an attribute at once. Those 2^12 states precede the workload.
+grep -q started "\$2" || exit 0
 hash stripefs || exit 127
 export GOMAXPROCS=1
 stripefs recover "\$1" || exit 3
@@ -26,4 +28,4 @@ for name in $servers; do
 done
 # Like the SDK, record the one schedule of the single client.
 crashcut trace "$@" --reruns 0 --checker checker.sh --output "$output" -- \
-	sh -ec '. "$1"; run_on_cluster disks "$2" "execute(io, rank)"' sh "$cluster" "$workload"
+	sh -ec '. "$1"; run_on_cluster disks "$2" "print(\"started\"); execute(io, rank)" 2>&1' sh "$cluster" "$workload"

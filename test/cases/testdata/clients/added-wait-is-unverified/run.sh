@@ -9,7 +9,7 @@ trace_job() {
 }
 get_summary() {
 	trace_job "$1" 'echo saved; wait' && crashcut check --quiet --json job.trace >baseline.json 2>/dev/null
-	trace_job "$1" 'wait; echo saved' && crashcut check --quiet --baseline baseline.json job.trace 2>/dev/null | tail -n 2
+	trace_job "$1" 'wait; echo saved' && crashcut check --quiet --baseline baseline.json job.trace 2>/dev/null
 }
 get_summary --stripefs | grep 'application, absent' || exit 2 # Control.
 summary=$(get_summary --server) && echo "$summary"
