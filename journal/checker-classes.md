@@ -78,3 +78,17 @@ All are in the application layer, because stripefs's default contract does not o
 
 `netcdf4-fsync` has one finding with one ID at 16 KB, 1 MB and 20 MB. Only the smallest is fully judged, because the library
 reads the first 4 MiB when it opens a file.
+
+## Findings first
+An unsynced 100 MB NumPy file on stripefs had no finding after 45 s, although its first runs failed. Shrinking took the time.
+
+| change | result |
+| --- | --- |
+| shrink on the recovered files and known classes, without the target | about 0.12 s per image instead of 0.23 s; no finding after 25 s |
+| single losses first, and one failure per status | none after 25 s |
+| skip the dependents of a loss that has proved necessary | a finding after 6.5 s |
+
+etcd without syncs needs losses on two members, which the levels had not reached after 240 s. Losing everything at a printed line fails in the second run.
+
+Bytes that are read but not used remain open. Protecting the pages of the read's buffer was rejected on paper, because a copy would count as a use.
+Memcheck follows copies, but takes 17 s per run.

@@ -39,6 +39,11 @@ all of it. It is not free: the h5py `create` example went from 14 to 31 core-sec
 This is a test, not a proof. It misses a checker that opens the same more than four files in any order of times, and fails only when one
 in the middle of the alphabet is the newest. Inode numbers and System V IPC objects are not controlled.
 
+### Watchpoints
+Sampling block counts missed `du` on a file over 64 KiB. A debug register on `st_blocks` now shows a load in any program, which replaces up to 17 runs
+per image. There are four registers per thread. Counting every unwatched field as used was sound, but would make each `stat` of a Go checker a read of
+the whole file. Those counts are still sampled (`tracing/late-block-count`).
+
 ## Missing programs and hidden files
 Refusing every failed search was the first idea. It fails at once: pyenv's shim searches for `greadlink` in every run, and the C library looks up
 hidden files of `/etc`. What remains:
@@ -47,10 +52,13 @@ hidden files of `/etc`. What remains:
 | --- | --- |
 | a process ends after a failed `execve`, or with status 127 after a failed search | always |
 | a failed search on `PATH`, directly followed by a write to descriptor 2. dash starts no process for a missing command | always |
-| a failed open of an absolute path on the process's command line | always |
+| a failed open of an absolute path on the process's command line | if it occurs without a crash too |
 | a failed lookup of a path that exists outside the sandbox | always, except system settings and tests of directories that the checker does not name |
-| a failed search as the last use of any file | if the checker fails |
+| a caught `ImportError`, or a failed search as the last use of any file | if the checker fails, and makes that search without a crash but never passes after it |
 | `ENOSPC`, `EDQUOT`, `ENFILE` or `ENOMEM` from a write, an allocation or a creation; `EAGAIN` from a fork | always |
 
 A failed Python import makes no call that names the module, because Python searches cached listings. A `sitecustomize` module reports an
 uncaught `ImportError` by its type.
+
+Parsing the handler of an import needed a rule per idiom, and is deleted. The initial and the final files now decide. A pass of the initial ones counts only
+if it has read a file. The price is that a checker which catches the failure of an import that only damage reaches gets its status as a finding.

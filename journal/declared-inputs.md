@@ -13,3 +13,6 @@ samples states:
   `Restart` opens, unless an argument names it.
 - Reading a variable makes no system call, and Go's own hook for it is internal. The recorder therefore searches the executable for the
   names of the variables that are set. It misses computed names, and a name that occurs by chance costs one `--env NAME=`.
+
+A second listener in the target now covers `Restart`. A worker cannot know which files the user has, so any missing path outside the declared ones
+ends the job. Its first version logged that with `log.Fatal`, which opens the time zone file and so waited for its own listener.

@@ -13,11 +13,29 @@ delays of exits and syncs. A log cannot tell a wait from a lucky look, so each r
 | the intersection of all observed orders as one partial order | not built: mutual exclusion gives both orders without allowing an overlap, so it has false findings |
 | one hold at a time, of the calls that another task follows; each run in its total order | chosen: 44 of 46 in both modes, with no false finding |
 
-Both misses are those of the prototype: a join with a timeout of 2 s, and `MPI_File_open`, which synchronizes in MPICH.
-The MPI profiling library is gone, since an order that only the standard permits may contradict a wait through a file. That loses one of its
-24 mechanisms, an `MPI_Allreduce` of no elements. Ranks spin, so each hold among them lasts its full time: eight HDF5 ranks took 15 reruns
-and 160 s at a load average of 110 on 32 cores, against 6 s for the baseline. Knowing that all other ranks are inside a blocking MPI call
-would end those holds at once.
+Both misses were those of the prototype: a join with a timeout of 2 s, and `MPI_File_open`. With the MPI library below, 45 of 46 are right.
+
+## MPI
+| option | result |
+|---|---|
+| infer the standard's order from a profile, as 71c2008 did | rejected: an order that only the standard permits may contradict a wait through a file |
+| move a hold past a collective that need not synchronize | not built: it must know that the rank signals nothing in between |
+| **a preloaded library that synchronizes less** | chosen: each execution still really happens. Files open on `MPI_COMM_SELF`, and empty reductions return |
+
+It does not buffer large sends, which would need progress while the sender computes (`TestLargeMPISendOrdersNothing`).
+
+n calls that overtake each other need n reruns, since one is held at a time. The library reports barriers, which spare most holds. Eight HDF5
+ranks with 100 MB went from 56 holds in 24 reruns and 145 s to 16 in 13 and 76 s, in single runs with one rerun at a time. That includes
+no longer holding a plain `open` of an existing file, and a shorter wait for a task's first step. The gain of parallel reruns was not measured.
+
+## The clock of a hold
+Wall time less the waits for a core made one case fail under load. Two causes were possible, and both are removed: waits for a disk or the
+tracer counted, and a held call that was late in the baseline shortened its own hold. The second has a deterministic test. Forty runs, ten at a time on one
+core, did not reproduce the failure with either clock.
+
+## Shared mappings
+Write protection would stop the program at each page, and break system calls that write into the mapping. The tracer instead hashes the
+mapped pages before each step. It misses the values in between, so the verdict states that bound.
 
 ## What failed on the way
 - Dropping a rerun whose holds all ended with the parent in `wait`: the parent had printed, or tested a flag, before it waited (3 misses).
