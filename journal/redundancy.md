@@ -19,7 +19,8 @@ design copied chunks page by page, which takes one run per combination of a page
 
 ## Result
 
-`buddy` passed the quick suite without faults in 2,050 core-seconds (one run on a loaded machine), and its three bugs fail in `TestDesigns`. They were
+`buddy` passed the quick suite without faults in 2,050 core-seconds, and its 116 workloads with faults in 241 (one run each on a loaded machine).
+Its three bugs fail in `TestDesigns`. They were
 written beside the oracle, so they are no blind test. The loss of a metadata server cannot be declared.
 
 Faults on three scripts, or one for a checkpoint library, then failed five of the ten earlier "correct" designs, all rightly. Four are repaired: a log that forgot a failed

@@ -7,4 +7,6 @@
 //
 // Local objects are created on first use, and a missing one means "empty". So an entry never has to
 // be ordered after the objects that it refers to. docs/stripefs.md lists the syncs of each operation.
+//
+// StartRestartableServer wraps a server in the protocol by which a job outlives the restart of one. activation.go describes it.
 package stripefs
