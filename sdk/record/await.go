@@ -125,7 +125,14 @@ func (t *tracedRank) hasFailedInAwait() bool {
 	if _, isErrno := errors.AsType[syscall.Errno](t.result); isErrno {
 		return t.followsAwait
 	}
-	return t.awaitedRound != nil
+	scriptErr, isFromScript := errors.AsType[scriptError](t.result)
+	return t.awaitedRound != nil && (!isFromScript || scriptErr.IsFromBuiltin("fail", "checkpoint"))
+}
+
+// scriptError is an error of a script. IsFromBuiltin reports whether a function with one of names has raised it.
+type scriptError interface {
+	error
+	IsFromBuiltin(names ...string) bool
 }
 
 // findTimeouts returns the processes whose errors are timeouts. A rank that waits for a failed one has a timeout too.

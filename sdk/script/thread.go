@@ -83,6 +83,12 @@ func (e *locatedError) Error() string {
 
 func (e *locatedError) Unwrap() error { return e.err }
 
+// IsFromBuiltin reports whether a function with one of names has raised the error.
+func (e *locatedError) IsFromBuiltin(names ...string) bool {
+	evalError, isEvalError := errors.AsType[*starlark.EvalError](e.err)
+	return isEvalError && len(evalError.CallStack) > 0 && slices.Contains(names, evalError.CallStack.At(0).Name)
+}
+
 // GetSiteWithCallers returns the innermost script line of the error, with the script lines that called it.
 func (e *locatedError) GetSiteWithCallers() trace.Site {
 	var frames []trace.Site

@@ -1,6 +1,10 @@
 package workload
 
-import "go.starlark.net/syntax"
+import (
+	"slices"
+
+	"go.starlark.net/syntax"
+)
 
 // This file removes the tests for a name whose results change nothing, because each would race.
 
@@ -8,9 +12,20 @@ func (s sourceText) removeRedundantGuards(file *syntax.File) {
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if branch, isBranch := node.(*syntax.IfStmt); isBranch && s.isRedundantGuard(branch) {
 			branch.Cond = newIntegerLiteral(branch.If, 1)
+		} else if isBranch && onlyPrints(branch) { // Its condition would count as a use of a poll's counter.
+			branch.Cond = newIntegerLiteral(branch.If, 0)
 		}
 		return true
 	})
+}
+
+// onlyPrints reports whether branch has no other effect than calls of print, which the instrumented script omits.
+func onlyPrints(branch *syntax.IfStmt) bool {
+	isOtherStatement := func(statement syntax.Stmt) bool {
+		_, isExpression := statement.(*syntax.ExprStmt)
+		return !isExpression
+	}
+	return branch.False == nil && !slices.ContainsFunc(branch.True, isOtherStatement) && isTotal(branch)
 }
 
 func addShortCircuits(file *syntax.File) {

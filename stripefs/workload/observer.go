@@ -50,6 +50,29 @@ func isPure(root syntax.Node, otherCallees ...string) bool {
 	})
 }
 
+// isTotal reports whether root is pure apart from print, and no value of a number can make it fail.
+func isTotal(root syntax.Node) bool {
+	return isPure(root, "print") && !containsNode(root, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.IndexExpr:
+			return true
+		case *syntax.BinaryExpr:
+			format, isLiteral := node.X.(*syntax.Literal)
+			return isPartial(node.Op, node.Y) && (!isLiteral || format.Token != syntax.STRING)
+		case *syntax.AssignStmt:
+			return node.Op != syntax.EQ && isPartial(node.Op-syntax.PLUS_EQ+syntax.PLUS, node.RHS)
+		}
+		return getCalleeName(node) == "int"
+	})
+}
+
+// isPartial reports whether operator fails for some value of its right operand.
+func isPartial(operator syntax.Token, operand syntax.Expr) bool {
+	_, isLiteral := operand.(*syntax.Literal)
+	partial := []syntax.Token{syntax.SLASH, syntax.SLASHSLASH, syntax.PERCENT, syntax.LTLT, syntax.GTGT}
+	return !isLiteral && slices.Contains(partial, operator)
+}
+
 func newCall(position syntax.Position, function syntax.Expr, arguments ...syntax.Expr) syntax.Expr {
 	return &syntax.CallExpr{Fn: function, Lparen: position, Args: arguments, Rparen: position}
 }

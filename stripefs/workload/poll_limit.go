@@ -16,9 +16,9 @@ func listTimers(loop *syntax.WhileStmt, exit liveSet) []string {
 		name := getAssignedName(statement)
 		branch, isBranch := statement.(*syntax.IfStmt)
 		switch {
-		case name != "" && isPure(statement):
+		case name != "" && isTotal(statement):
 			timers[name], inputs = anyUse, mergeSets(inputs, findUses(statement))
-		case isBranch && branch.False == nil && onlyFails(branch.True) && isPure(branch.Cond):
+		case isBranch && branch.False == nil && onlyFails(branch.True) && isTotal(branch.Cond):
 			inputs = mergeSets(inputs, findUses(branch.Cond))
 		default:
 			others, otherUses = append(others, statement), mergeSets(otherUses, findUses(statement))
