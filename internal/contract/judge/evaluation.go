@@ -101,12 +101,13 @@ func (e *evaluation) evaluateClass() error {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
 		return nil
 	}
-	if e.item.Latent != nil {
+	switch {
+	case e.item.Latent != nil:
 		e.explainLatentFailure(g.Table, result.Leaves)
 		return nil
-	} else if e.needsGuarantees(g.Table, result.Leaves) {
+	case e.needsGuarantees(g.Table, result.Leaves):
 		return e.evaluateWithGuarantees()
-	} else if e.item.Part == nil {
+	case e.item.Part == nil:
 		e.retainNewBehavior()
 	}
 	suspects := e.addResult(g, result)
