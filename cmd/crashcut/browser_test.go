@@ -111,6 +111,8 @@ func TestLivePageInBrowser(t *testing.T) {
 	b.ClickText("Causes")
 	b.WaitForText("1 cause in all batches")
 	b.EnterText("Go to", findingID)
+	b.WaitForText("Finding " + findingID + " in 2 jobs")
+	b.EvaluateText("document.querySelector('tbody td:last-child a').click()")
 	waitForTimeline(b)
 	b.ClickText(markupName)
 	b.WaitForText("2 jobs: ")

@@ -42,7 +42,7 @@ func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
 	w.requireSuccess(err)
 	w.writeFile("input.star", strings.Replace(string(content), "    if rank", "    io.mark('started')\n    if rank", 1)+
 		"def check(io):\n    io.reached('started')\n")
-	if coverage := w.parseReports(w.runCommand(3, "check", "input.star", "--json").stdout, 1)[0].Coverage; coverage.HasKind("unmarked_labels") {
+	if coverage := w.parseReports(w.runCommand(1, "check", "input.star", "--json").stdout, 1)[0].Coverage; coverage.HasKind("unmarked_labels") {
 		t.Errorf("the coverage is %+v, expected no unmarked label", coverage)
 	}
 }

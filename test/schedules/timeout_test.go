@@ -47,6 +47,7 @@ func TestOnlyAnErrorThatATimeoutCausesIsExempt(t *testing.T) {
 		{`poll_in_loop(io, "/status", 50) and io.read_file("/status")`, "no such file"},
 		{`poll_in_loop(io, "/ready", 50); io.exists("/status") and fail("busy")`, "busy"},
 		{`poll_in_loop(io, "/status", 50) or fail("missed")`, "missed"},
+		{`poll_in_loop(io, "/ready", 50) or [][0]`, "out of range"},
 		{`[io.exists("/data") for _ in range(20)]; io.open("/data")`, "no such file"},
 	} {
 		var actual string
