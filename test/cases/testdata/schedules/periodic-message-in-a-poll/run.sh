@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # A correct poll that prints a message at every 100th retry must pass. Without the message it passes in under a second;
 # with it, the job is UNKNOWN after about 250 core-seconds.
 timeout --kill-after 30 8 crashcut check --quiet --parallelism 1 --skip-fix-tests "$(dirname "$0")/job.star"
