@@ -6,6 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
@@ -83,4 +84,45 @@ def run(io, rank):
 	if short, long := countClasses(t, fmt.Sprintf(source, 2)), countClasses(t, fmt.Sprintf(source, 8)); long > 4*short {
 		t.Errorf("8 steps have %d classes, expected at most 4 times the %d of 2 steps", long, short)
 	}
+}
+
+func TestCommitsOfSeparatePhasesDoNotMultiplyAfterARefutation(t *testing.T) {
+	t.Parallel()
+	const source = `
+ranks = 2
+steps = 3
+def put(io, path, data):
+    f = io.create(path)
+    io.write(f, 0, data)
+    io.fsync(f)
+    io.close(f)
+def setup(io):
+    io.mkdir("/d")
+    io.mkdir("/m")
+    put(io, "/log", "")
+def path(s, r):
+    return "/d/s%d/%d.out" % (s, r)
+def check(io):
+    for s in range(steps):
+        if io.reached("saved%d" % s):
+            for r in range(ranks):
+                io.expect(path(s, r), 0, "data")
+def run(io, rank):
+    for s in range(steps):
+        io.attempt(io.mkdir, "/d/s%d" % s)
+        io.attempt(io.mkdir, "/m/s%d" % s)
+        put(io, path(s, rank), "data")
+        io.close(io.create("/m/s%d/%d" % (s, rank)))
+        names = io.list_dir("/m/s%d" % s)
+        if len(names) == ranks:
+            io.fsync_dir("/d/s%d" % s)
+            io.fsync_dir("/d")
+            io.mark("saved%d" % s)
+        io.barrier()
+`
+	var violation error
+	if count := countClasses(t, source); count > 9 {
+		violation = fmt.Errorf("%d classes, expected at most 3 in each of 3 steps", count)
+	}
+	testutil.ExpectKnownBug(t, "a refutation keeps the order of all unsynced changes at each barrier", violation)
 }

@@ -1,6 +1,5 @@
 #!/bin/bash
-# A correct poll that prints a message at every 100th retry must pass. Without the message it passes in under a second;
-# with it, the job is UNKNOWN after about 250 core-seconds.
+# A correct poll that prints a message at every 100th retry must pass.
 timeout --kill-after 30 8 crashcut check --quiet --parallelism 1 --skip-fix-tests "$(dirname "$0")/job.star"
 case $? in
     0) exit 0 ;;
