@@ -140,6 +140,8 @@ type JobQuery struct {
 	Wait time.Duration `json:"wait,omitempty"`
 	// ProgressWait is how long it also holds back the changes of JobIDs while none of those has become final.
 	ProgressWait time.Duration `json:"progress_wait,omitempty"`
+	// IncludesCosts sets Job.Cost.
+	IncludesCosts bool `json:"includes_costs,omitempty"`
 	// OmitFindings leaves Report.Findings empty. Job.FindingCount is still set.
 	OmitFindings bool `json:"omit_findings,omitempty"`
 }

@@ -77,9 +77,10 @@ func (l *Ledger) createBatches() {
 
 // upgradeEngine marks the jobs that have units, which only a retired engine can run, and ends the unfinished ones.
 func (l *Ledger) upgradeEngine(release Release, now time.Time) (effect Effect) {
+	hasRetiredAll := release.HasRetired(l.EngineVersion) // A job names its client's engine, which may be later than the cluster's.
 	l.EngineVersion, l.OldestEngineVersion = release.EngineVersion, release.OldestEngineVersion
 	for _, record := range l.Jobs {
-		if !l.HasRetired(record.EngineVersion) {
+		if !hasRetiredAll && !l.HasRetired(record.EngineVersion) {
 			continue
 		}
 		record.IsObsolete = len(record.Pending) > 0

@@ -70,10 +70,13 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 			Report: report.Report{Name: record.Name, JobID: record.ID, Status: record.Status, Error: record.Error,
 				ReusedFrom: record.ReusedFrom, Summary: summary},
 			Spec: record.GetSpec(), Developer: record.Developer, Batch: record.Batch,
-			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt, Cost: summary.GetCost(record.Cost),
+			SubmittedAt: record.SubmittedAt, FinishedAt: record.FinishedAt,
 			FindingCount: len(summary.Findings), CommittedUnitCount: record.CommittedUnitCount, PendingUnitCount: len(record.Pending),
 		}
 		view.ReplacedBy, view.Report.Verdict = record.ReplacedBy, view.Report.GetVerdict()
+		if query.IncludesCosts {
+			view.Cost = summary.GetCost(record.Cost)
+		}
 		if query.OmitFindings {
 			view.Report.Findings = nil
 		}
