@@ -1,6 +1,8 @@
 package coordinator_test
 
 import (
+	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -10,10 +12,19 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-// This test is not parallel, because it changes ledger.LatestRelease.
+// This test has its own process, because it changes ledger.LatestRelease, which every coordinator reads.
 func TestRollingUpgradeRaisesTheEngineLastAndKeepsRunningJobs(t *testing.T) {
+	t.Parallel()
+	const childVariable = "CRASHCUT_TEST_LATER_RELEASE"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
 	present := ledger.LatestRelease
-	t.Cleanup(func() { ledger.LatestRelease = present })
 	ledger.LatestRelease.EngineVersion += "0"
 	c := newTestCluster(t, 3, func(config *coordinator.Config) { config.Release = present })
 	upgraded := make(chan struct{})
