@@ -1,15 +1,14 @@
 package check_test
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/pattern"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 const forgedWorkload = `
@@ -26,8 +25,8 @@ def check(io):
         fail("a torn file is accepted")
 `
 
-// passesForgedCollision reports whether all crashes of an overwrite pass, although losing lostPages and the last page preserves its CRC.
-func passesForgedCollision(t *testing.T, pageCount int, lostPages ...int) bool {
+// judgeForgedCollision reports whether all crashes of an overwrite pass, although losing lostPages and the last page preserves its CRC.
+func judgeForgedCollision(t *testing.T, pageCount int, lostPages ...int) (isPassed bool, coverage []task.Coverage) {
 	t.Helper()
 	oldData, newData := pattern.Generate("old", pageCount*4096), pattern.Generate("new", pageCount*4096)
 	mixture := slices.Clone(newData)
@@ -37,22 +36,21 @@ func passesForgedCollision(t *testing.T, pageCount int, lostPages ...int) bool {
 	suffix := forgeSuffix(newData[:len(newData)-4], crc32.ChecksumIEEE(mixture))
 	f := newFixture(t, fmt.Sprintf(forgedWorkload, len(newData), formatBytes(suffix)), workload.Options{})
 	result := f.findClasses(false, 512)
-	return !f.isPossible(result.failed) && !f.isPossible(result.unexplored)
+	return !f.isPossible(result.failed) && !f.isPossible(result.unexplored), result.Coverage
 }
 
 func TestForgedCollisionThatChanceCannotExplainDoesNotPass(t *testing.T) {
 	t.Parallel()
-	if passesForgedCollision(t, 90, 10, 50) {
+	if isPassed, _ := judgeForgedCollision(t, 90, 10, 50); isPassed {
 		t.Error("all crashes pass, although three of 90 pages cancel")
 	}
 }
 
-// Five of 240 pages of random data cancel with a probability of 77%.
-func TestForgedCollisionThatResemblesChanceDoesNotPass(t *testing.T) {
+// Five of 240 pages of random data cancel with a probability of 77%, so only the stated assumption excludes such a set.
+func TestPassWithACollisionThatResemblesChanceStatesTheAssumption(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if passesForgedCollision(t, 240, 10, 50, 120, 170) {
-		violation = errors.New("all crashes pass")
+	isPassed, coverage := judgeForgedCollision(t, 240, 10, 50, 120, 170)
+	if isPassed && !slices.ContainsFunc(coverage, func(entry task.Coverage) bool { return entry.Kind == "checksum_assumption" }) {
+		t.Errorf("all crashes pass with the coverage %v, expected the checksum assumption", coverage)
 	}
-	testutil.ExpectKnownBug(t, "a constructed CRC collision of distant sectors is taken for chance", violation)
 }
