@@ -65,8 +65,7 @@ func (f *forger) getCommit() history.Execution {
 
 // addUpgrade records an upgrade to a program that gives the same results.
 func (f *forger) addUpgrade(upgradedAt time.Time) {
-	f.HasUpgrade, f.NextReferences = true, f.References
-	f.Faults = append(f.Faults, history.Fault{Name: "upgrade", WorkerDeaths: []history.Death{{Time: upgradedAt}}})
+	f.HasUpgrade, f.NextReferences, f.UpgradedAt = true, f.References, upgradedAt
 }
 
 var one = report.NewCount(big.NewInt(1))

@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/test/fault/cluster"
+	"lakemoor.example/crashcut/test/fault/history"
 	"lakemoor.example/crashcut/test/fault/load"
 )
 
@@ -108,6 +109,8 @@ func (i *injector) replacePrograms(ctx context.Context) error {
 		return nil
 	})
 	i.killNodes(i.cluster.ListMembers()...)
+	// watchHistory needs this time before the fault ends and its record is appended.
+	i.load.Append(func(h *history.History) { h.UpgradedAt = i.record.WorkerDeaths[0].Time })
 	i.cluster.SetProgram(i.scenario.NextProgram, i.cluster.ListMembers()...)
 	return cmp.Or(err, i.cluster.Heal())
 }

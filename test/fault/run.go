@@ -130,7 +130,8 @@ func Run(ctx context.Context, scenario Scenario) (h history.History, err error) 
 	watcher.Go(func() { watchHistory(ctx, developers, scenario.NonfatalPromise, abort) })
 	i := &injector{cluster: nodes, load: developers, random: random, scenario: scenario}
 	err = i.runSchedule(ctx, schedule)
-	if errors.Is(context.Cause(ctx), errViolation) {
+	if cause := context.Cause(ctx); errors.Is(cause, errViolation) {
+		scenario.Logger.Error("the run was stopped", "cause", cause)
 		err = nil
 	}
 	abort(nil)
@@ -149,8 +150,10 @@ func watchHistory(ctx context.Context, developers *load.Load, nonfatalPromise hi
 	isFatal := func(violation history.Violation) bool { return violation.Promise != nonfatalPromise }
 	for delay := checkInterval; load.Sleep(ctx, delay); {
 		startedAt := time.Now()
-		if h, _ := developers.GetHistory(); slices.ContainsFunc(history.Check(h), isFatal) {
-			abort(errViolation)
+		h, _ := developers.GetHistory()
+		violations := history.Check(h)
+		if index := slices.IndexFunc(violations, isFatal); index >= 0 {
+			abort(fmt.Errorf("%w: %v", errViolation, violations[index]))
 		}
 		delay = checkInterval + 20*time.Since(startedAt)
 	}

@@ -126,7 +126,7 @@ func (c *checker) checkSubmissions() {
 			}
 		case c.isRejectedByUpgrade(submission):
 			// Otherwise the earlier nodes may have committed the request, and died before their answer.
-			if submission.Start.After(c.getUpgradeTime()) {
+			if submission.Start.After(c.UpgradedAt) {
 				c.refusals[submission.Name] = failure
 			}
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:

@@ -29,6 +29,8 @@ type History struct {
 	References map[string]Result `json:"references"`
 	// HasUpgrade means that References is from an earlier release than some of the results.
 	HasUpgrade bool `json:"has_upgrade,omitempty"`
+	// UpgradedAt is the time at which the nodes of the earlier release were killed, or zero.
+	UpgradedAt time.Time `json:"upgraded_at,omitzero"`
 	// NextReferences is References from the program that the upgrade installs, with the same traces and its own target.
 	NextReferences map[string]Result `json:"next_references,omitempty"`
 	// IsFinished means that the run has waited for its jobs and has asked for their reports.

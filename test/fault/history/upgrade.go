@@ -6,35 +6,24 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// getUpgradeTime returns the time at which the nodes of the previous release were killed, or zero.
-func (c *checker) getUpgradeTime() time.Time {
-	for _, fault := range c.Faults {
-		if fault.Name == "upgrade" && len(fault.WorkerDeaths) > 0 {
-			return fault.WorkerDeaths[0].Time
-		}
-	}
-	return time.Time{}
-}
-
 // isRejectedByUpgrade reports whether a submission with programs of the earlier release has met the upgraded nodes.
 func (c *checker) isRejectedByUpgrade(submission Submission) bool {
 	return submission.HasEarlierRelease && submission.Error != nil && submission.Error.Code == api.Forbidden &&
-		submission.End.After(c.getUpgradeTime())
+		submission.End.After(c.UpgradedAt)
 }
 
 // isEndedByUpgrade reports whether a job with a target of the earlier release has ended with status, and with the
 // remedy. The checks of its progress and its witnesses still apply.
 func (c *checker) isEndedByUpgrade(submission Submission, status report.Status) bool {
 	// A worker refuses the target of a script that reaches the upgraded nodes.
-	isRefused := status == report.Error && submission.IsScript && submission.End.After(c.getUpgradeTime())
-	isInterrupted := status == report.Incomplete && submission.Start.Before(c.getUpgradeTime())
+	isRefused := status == report.Error && submission.IsScript && submission.End.After(c.UpgradedAt)
+	isInterrupted := status == report.Incomplete && submission.Start.Before(c.UpgradedAt)
 	return submission.HasEarlierRelease && !c.isCompleteBeforeUpgrade[submission.JobID] &&
 		(isInterrupted || isRefused) && strings.Contains(c.latest[submission.JobID].Report.Error, "rebuild")
 }
@@ -42,18 +31,17 @@ func (c *checker) isEndedByUpgrade(submission Submission, status report.Status) 
 // checkUpgrade requires that a job that was submitted after the upgrade equals NextReferences in every byte.
 // It also sets isCompleteBeforeUpgrade.
 func (c *checker) checkUpgrade() {
-	upgradedAt := c.getUpgradeTime()
 	c.isCompleteBeforeUpgrade = map[string]bool{}
 	for _, read := range c.Reads {
 		for _, index := range read.States {
-			if actual := &c.States[index].Report; read.End.Before(upgradedAt) && actual.Status == report.Complete {
+			if actual := &c.States[index].Report; read.End.Before(c.UpgradedAt) && actual.Status == report.Complete {
 				c.isCompleteBeforeUpgrade[actual.JobID] = true
 			}
 		}
 	}
 	for jobID, submission := range c.acknowledged {
 		actual, expected := c.latest[jobID].Report, c.NextReferences[submission.Workload]
-		if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || actual.Status != report.Complete ||
+		if c.UpgradedAt.IsZero() || submission.Start.Before(c.UpgradedAt) || actual.Status != report.Complete ||
 			submission.IsScript && submission.HasEarlierRelease {
 			continue
 		}
@@ -75,9 +63,9 @@ var addedFiles = map[string][]string{
 // replacement which that release announces, with addedFiles. checkUpgrade also compares
 // such a job with NextReferences in every byte.
 func (c *checker) getReference(submission Submission) Result {
-	expected, upgradedAt := c.References[submission.Workload], c.getUpgradeTime()
+	expected := c.References[submission.Workload]
 	var findings, replacements report.Findings
-	if upgradedAt.IsZero() || submission.Start.Before(upgradedAt) || submission.HasEarlierRelease ||
+	if c.UpgradedAt.IsZero() || submission.Start.Before(c.UpgradedAt) || submission.HasEarlierRelease ||
 		errors.Join(json.Unmarshal(expected.Findings, &findings), json.Unmarshal(c.NextReferences[submission.Workload].Findings, &replacements)) != nil {
 		return expected
 	}

@@ -29,7 +29,7 @@ func TestOnlyTheWitnessOfAJobThatSpansTheUpgradeMayDiffer(t *testing.T) {
 	} {
 		violations := Check(History{
 			HasUpgrade:     true,
-			Faults:         []Fault{{Name: "upgrade", WorkerDeaths: []Death{{Time: time.Unix(100, 0)}}}},
+			UpgradedAt:     time.Unix(100, 0),
 			References:     map[string]Result{"w": newResult(func([]report.Finding) {})},
 			NextReferences: map[string]Result{"w": newResult(replaceFiles)},
 			Submissions:    []Submission{{Name: "name", JobID: "job", Workload: "w"}},
@@ -63,7 +63,7 @@ func TestJobOfTheNextReleaseMayHaveOnlyAnnouncedIDs(t *testing.T) {
 		actual := newResult(test.firstID, test.secondID)
 		violations := Check(History{
 			HasUpgrade:     true,
-			Faults:         []Fault{{Name: "upgrade", WorkerDeaths: []Death{{Time: time.Unix(100, 0)}}}},
+			UpgradedAt:     time.Unix(100, 0),
 			References:     map[string]Result{"w": newResult(first, second)},
 			NextReferences: map[string]Result{"w": actual},
 			Submissions:    []Submission{{Interval: Interval{Start: time.Unix(200, 0)}, Name: "name", JobID: "job", Workload: "w"}},
@@ -95,7 +95,7 @@ func TestJobOfTheNextReleaseHasExactlyTheAddedFiles(t *testing.T) {
 		actual := newResult(test.files...)
 		violations := Check(History{
 			HasUpgrade:     true,
-			Faults:         []Fault{{Name: "upgrade", WorkerDeaths: []Death{{Time: time.Unix(100, 0)}}}},
+			UpgradedAt:     time.Unix(100, 0),
 			References:     map[string]Result{test.workload: newResult("/a")},
 			NextReferences: map[string]Result{test.workload: actual},
 			Submissions:    []Submission{{Interval: Interval{Start: time.Unix(200, 0)}, Name: "name", JobID: "job", Workload: test.workload}},
