@@ -22,7 +22,7 @@ The survey costs availability in one case: one of three is dead and another rest
 because the two survivors cannot distinguish it from the loss above. A replacement with an empty disk ends the wait,
 so replacement must not need a quorum. That ruled out Raft configuration changes for it. Slots are fixed, and the
 occupant of each slot (generation, address, incarnation) travels in every message. A replacement and a restart are
-then the same event, and there is no `--force` flag. That later lost jobs: see [replacement through the log](bug-cluster-replacement-through-the-log.md).
+then the same event, and there is no `--force` flag. That later lost jobs: see [replacement through the log](bugs/cluster-replacement-through-the-log.md).
 
 The first design required a member to be at the highest surveyed position before it voted. Three honest disks with
 logs of different lengths then deadlock, since only one qualifies. The rule is on the candidate's log instead.

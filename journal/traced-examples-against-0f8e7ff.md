@@ -16,7 +16,7 @@ The MPI totals include the observed schedule, so they differ between recordings 
 All 14 stored traces open and give their earlier counts. Those on stripefs need `--target` with the new build, because engine 4 is refused.
 
 Checking costs 3 to 4 times the core-seconds of 0f8e7ff for SQLite, and 5 to 10 times for Git, in single runs on a loaded machine. See
-bug-tracing-K09-file-times.md.
+bugs/tracing-K09-file-times.md.
 
 The comparison was repeated at 3d225eb, with the same result for all 14 variants and stored traces. The two MPI totals were 1.34e32 and 140 at 0f8e7ff, and
 1.25e32 and 123 there.

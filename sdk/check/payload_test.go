@@ -25,7 +25,7 @@ func TestChanceCollisionIsNoFailure(t *testing.T) {
 	}
 }
 
-// See journal/bug-checks-forged-collision.md for why these crashes cannot pass either.
+// See journal/bugs/checks-forged-collision.md for why these crashes cannot pass either.
 func TestTrailerAfterLongRealDataDoesNotFail(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fmt.Sprintf(trailerWorkload, `b""`, appendSealed, trailerTests[0]), workload.Options{})
