@@ -206,7 +206,11 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if result.MustRepeat {
 		return r.runOnce(img, output, request)
 	}
-	if result.output, err = r.readLog(); err != nil {
+	if _, err := r.directory.Lstat(outputName); err != nil && !result.HasModifiedImage {
+		return result, fmt.Errorf("%w: %w", image.ErrEntryRemoved, err)
+	}
+	result.output, err = r.readLog()
+	if err := cmp.Or(err, img.CheckEntries(r.imageDirectory, result.RemovedPaths)); err != nil {
 		return result, err
 	}
 	return result, cmp.Or(r.rejectHiddenPaths(result.MissingPaths, result.output), findMachineError(result))

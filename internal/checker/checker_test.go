@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 type testLauncher struct{ scratchDirectory string }
@@ -56,12 +57,25 @@ func TestEachRunSeesAFreshImageAndOutput(t *testing.T) {
 	}
 }
 
+func TestRemovalByAnotherProgramIsNoVerdict(t *testing.T) {
+	signalDirectory := t.TempDir()
+	runner, img := startRunner(t, `cd "`+signalDirectory+`"; touch started; until [ -e removed ]; do sleep 0.01; done; cat "$1"/*/a`)
+	errs := make(chan error)
+	go func() { _, err := runner.Run(img, nil); errs <- err }()
+	testutil.WaitUntil(t, "the checker runs", func() bool { _, err := os.Stat(signalDirectory + "/started"); return err == nil })
+	err := errors.Join(os.Remove(filepath.Join(runner.imageDirectory, img.GetServerName(0), "a")), os.WriteFile(signalDirectory+"/removed", nil, 0o600))
+	if runErr := <-errs; err != nil || !errors.Is(runErr, image.ErrEntryRemoved) {
+		t.Errorf("the removal gave the error %v, and the run %v", err, runErr)
+	}
+}
+
 func TestExitStatuses(t *testing.T) {
 	for script, expected := range map[string]string{
 		"exit 0": "pass", "exit 1": "fail", "kill -SEGV $$": "fail",
 		"kill -KILL $$": "retry", "kill -KILL $PPID": "retry", "echo x >/dev/full || cat /dev/zero >/dev/full": "retry",
 		"./missing-program": "missing", `[ "$(missing-program)" = ok ]`: "missing", "! missing-program | grep corrupt": "missing",
 		"bash -c missing-program || exit 1": "missing", "sh /missing/script.sh": "missing", "env missing-program || exit 1": "missing",
+		`rm "$1"/*/a`: "pass", `mv "$1"/* "$1/moved" && rm "$1/moved/a"`: "pass", `rm -r "$1"`: "pass", `mv "$1" "$1.moved"`: "pass",
 		`cat "$1/absent"`: "fail", `cat <"$1/absent"`: "fail", "echo 'key 7: not found'; exit 1": "fail",
 	} {
 		runner, img := startRunner(t, script)

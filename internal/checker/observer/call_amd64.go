@@ -71,7 +71,7 @@ func (c *call) finishCall() error {
 // markOpaque makes the run depend on the whole image.
 func (c *call) markOpaque() {
 	if unix.PtraceGetRegs(c.taskID, new(unix.PtraceRegs)) == nil { // A task that has been killed does not make its call.
-		c.isOpaque, c.isModified, c.isTouched = true, true, true
+		c.isOpaque, c.isModified, c.isTouched, c.removedPaths = true, true, true, []string{"/"}
 	}
 }
 

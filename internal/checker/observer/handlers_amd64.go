@@ -233,6 +233,11 @@ func (c *call) useFile(file resolution, use pathUse) {
 	if use&removes != 0 {
 		c.addAccess(file.target, image.Access{Kind: image.ListingAccess})
 		c.pinInode(file.target, file.absolutePath)
+		if file.directory != nil {
+			c.removedPaths = append(c.removedPaths, path.Join(file.directory.path, path.Base(file.absolutePath)))
+		} else if file.target != nil && file.target.isDirectory {
+			c.removedPaths = append(c.removedPaths, file.target.path)
+		}
 	}
 	switch {
 	case use&modifies == 0:

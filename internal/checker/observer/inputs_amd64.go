@@ -40,8 +40,9 @@ type inputs struct {
 	// pins are descriptors that keep the numbers of removed inputs from being reused.
 	pins []int
 	// mapped lists the inputs that mremap could map further.
-	mapped      []*input
-	accessCount int
+	mapped       []*input
+	accessCount  int
+	removedPaths []string
 	// isOpaque is whether the checker has made a call whose accesses are not known.
 	isTouched, isModified, isOpaque, hasListener bool
 }

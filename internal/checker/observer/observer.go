@@ -82,6 +82,8 @@ type Run struct {
 	Accesses []image.Access
 	// HasModifiedImage is false only if the image is unchanged.
 	HasModifiedImage bool
+	// RemovedPaths has the root of each subtree of the image that the checker may have removed or renamed.
+	RemovedPaths []string
 	// TimedPaths are the sorted paths of the inodes whose times the checker has received, without their ancestors.
 	TimedPaths []string
 	// OpenedPaths are the sorted paths of the inodes that the checker has opened.

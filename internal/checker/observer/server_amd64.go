@@ -206,7 +206,7 @@ func (s *server) killTemplate(suspended *template) {
 func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
-		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(),
+		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), RemovedPaths: e.removedPaths,
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
 	}
 	if e.hasUnwatchedCount {

@@ -115,7 +115,7 @@ func replayImage(
 // useDisks passes the disks of crashed to function: in memory, or in directory unless that is empty.
 func useDisks(crashed *image.Image, directory string, function func([]disk.Disk)) error {
 	disks := crashed.GetDisks()
-	var directories []*disk.OS
+	var directories []*scratchDisk
 	if directory != "" {
 		if err := crashed.WriteDirectory(directory); err != nil {
 			return protocol.MarkTransient(err)
@@ -126,14 +126,18 @@ func useDisks(crashed *image.Image, directory string, function func([]disk.Disk)
 				return protocol.MarkTransient(err)
 			}
 			defer opened.Close()
-			disks[server], directories = &scratchDisk{Disk: opened}, append(directories, opened)
+			directories = append(directories, &scratchDisk{OS: opened, names: disks[server]})
+			disks[server] = directories[server]
 		}
 	}
 	function(disks)
 	// An image has no resource limits, so such an error voids the result, even if a task has handled it.
 	var err error
 	for _, opened := range directories {
-		err = cmp.Or(err, opened.GetResourceError())
+		err = cmp.Or(err, opened.GetResourceError(), opened.removalError)
+	}
+	if err == nil && directory != "" {
+		err = crashed.CheckEntries(directory, nil)
 	}
 	if err != nil {
 		return protocol.MarkTransient(fmt.Errorf("replay in %s: %w", directory, err))

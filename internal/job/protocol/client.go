@@ -121,15 +121,7 @@ func ReplayInScratch(scratchDirectory string, replay func(directory string) (Rep
 		return ReplayResult{}, err
 	}
 	defer os.RemoveAll(directory)
-	markerPath := directory + ".intact"
-	if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
-		return ReplayResult{}, err
-	}
-	result, err := replay(directory)
-	if removeErr := os.Remove(markerPath); removeErr != nil { // A missing file of the image would seem to be an effect of the crash.
-		return ReplayResult{}, fmt.Errorf("another program has removed scratch files during a replay: %w", removeErr)
-	}
-	return result, err
+	return replay(directory)
 }
 
 // Close ends the use of the process. It may be called more than once.

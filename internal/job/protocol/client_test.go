@@ -115,13 +115,3 @@ func TestOpenTraceRefusesAnIncompatibleTarget(t *testing.T) {
 		}
 	}
 }
-
-func TestRemovalOfScratchFilesVoidsAReplay(t *testing.T) {
-	scratchDirectory := t.TempDir()
-	_, err := ReplayInScratch(scratchDirectory, func(string) (ReplayResult, error) {
-		return ReplayResult{}, exec.CommandContext(t.Context(), "find", scratchDirectory, "-type", "f", "-delete").Run()
-	})
-	if _, isFinal := errors.AsType[*TargetError](err); !errors.Is(err, os.ErrNotExist) || isFinal {
-		t.Errorf("the error is %v, expected one after which the unit is retried", err)
-	}
-}
