@@ -34,12 +34,13 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 func (s *Scheduler) removeLease(l *lease) {
 	l.unit.leases, l.worker.leases = removeElement(l.unit.leases, l), removeElement(l.worker.leases, l)
 	l.unit.job.session.addLeases(-1, 0)
+	developer, duration := l.unit.job.getDeveloper(), s.now-l.grantedAt
 	if l.isPreempted {
 		l.unit.job.session.addLeases(0, -1)
+		duration = max(duration, preemptionAge) // A short turn says little about the unit.
 	}
 	s.updateIdleness(l.worker)
-	developer := l.unit.job.getDeveloper()
-	developer.unitDuration = max(s.now-l.grantedAt, developer.unitDuration*3/4)
+	developer.unitDuration = max(duration, developer.unitDuration*3/4)
 	if l.isExpedited {
 		l.unit.job.session.expeditedCount--
 	}

@@ -11,12 +11,12 @@ import (
 // A free slot goes to the share that holds the fewest, but a unit that hangs frees none. This file stops such
 // units for the shares that wait; see journal/scheduling.md.
 const (
-	// preemptionAge is the running time before which no unit is stopped.
+	// preemptionAge is the running time before which no unit is stopped, unless getTurnDuration is shorter.
 	preemptionAge = 2 * time.Second
+	// rotationPeriod is the time within which all developers get a turn.
+	rotationPeriod = 4500 * time.Millisecond
 	// deficitTimeout is how long a share waits for slots to become free before it preempts.
 	deficitTimeout = 500 * time.Millisecond
-	// turnTimeout is the same for the last slot of another developer.
-	turnTimeout = 2 * time.Second
 	// preemptionInterval lets the workers learn of one round of preemptions before the next.
 	preemptionInterval = api.HeartbeatInterval + 200*time.Millisecond
 	// A share below a class that loses its last slot is demoted, and twice as long each time until it commits a unit.
@@ -31,8 +31,24 @@ func (s *Scheduler) preemptUnits() {
 	s.root.updateDeficits(s.now)
 	s.preemptForInteractiveClass()
 	if s.now >= s.nextPreemptionAt {
-		s.rebalanceChildren(&s.root, s.listLeases(preemptionAge))
+		turn := s.getTurnDuration()
+		s.rebalanceChildren(&s.root, s.listLeases(turn), turn)
 	}
+}
+
+// getTurnDuration divides rotationPeriod among the developers who wait without a slot, as a time-sharing kernel does.
+// Each turn also lasts until its worker's next heartbeat.
+func (s *Scheduler) getTurnDuration() time.Duration {
+	waitingCount, slotCount := 0, max(1, s.root.leaseCount)
+	for _, class := range s.root.children {
+		for _, developer := range class.children {
+			if developer.leaseCount == 0 && developer.readyJobCount > 0 {
+				waitingCount++
+			}
+		}
+	}
+	turnCount := max(1, (waitingCount+slotCount-1)/slotCount)
+	return min(max(rotationPeriod/time.Duration(turnCount)-api.BusyHeartbeatInterval, api.BusyHeartbeatInterval), preemptionAge)
 }
 
 // listLeases returns the leases that have reached minimumAge, youngest first.
@@ -92,8 +108,8 @@ func (s *share) updateDeficits(now time.Duration) {
 }
 
 // rebalanceChildren preempts for the descendants of parent. overdue has the leases below parent that have
-// reached preemptionAge, youngest first.
-func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
+// lasted for turn, youngest first.
+func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease, turn time.Duration) {
 	if len(overdue) == 0 || parent.readyJobCount == 0 || len(parent.children) == 0 {
 		return
 	}
@@ -103,9 +119,9 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 			continue
 		}
 		for _, waiting := range child.appendReadyUnits(nil, entitlement-child.leaseCount) {
-			if victim := s.selectVictim(child, waiting, overdue, entitlement); victim != nil {
+			if victim := s.selectVictim(child, waiting, overdue, entitlement, turn); victim != nil {
 				s.preemptLease(victim, parent.findChild(victim))
-				s.nextPreemptionAt = s.now + preemptionInterval
+				s.nextPreemptionAt = s.now + min(preemptionInterval, turn)
 			} else if len(waiting.job.failedWorkers) == 0 {
 				break // Every worker was eligible, so there is no victim for the other units either.
 			}
@@ -117,17 +133,17 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease) {
 		overdueByChild[child] = append(overdueByChild[child], l)
 	}
 	for _, child := range parent.children {
-		s.rebalanceChildren(child, overdueByChild[child])
+		s.rebalanceChildren(child, overdueByChild[child], turn)
 	}
 }
 
 // selectVictim returns the lease that yields its slot to the unit waiting of the share claimant, or nil.
-func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int) *lease {
+func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int, turn time.Duration) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
 	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
 		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
-			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < preemptionAge
+			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < turn
 			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
 				l.worker.hasEngine(waiting.job) && isEligible(l.worker) {
 				best = l
@@ -139,7 +155,7 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 	// With more classes or developers than slots they take turns. That needs a preemption only if no unit is about to finish,
 	// and it would only waste work among developers whose units are similarly long.
 	if victim == nil && (parent == &s.root || parent.parent == &s.root) && entitlement == 1 && len(overdue) == parent.leaseCount &&
-		s.now-claimant.satisfiedAt >= turnTimeout {
+		s.now-claimant.satisfiedAt >= turn {
 		return findLease(0, 3*claimant.unitDuration)
 	}
 	return victim

@@ -14,7 +14,7 @@ func TestInteractiveClassGetsHalfOfTheSlotsWithinASecond(t *testing.T) {
 		for _, jobCount := range []int{1, 200} {
 			s := newSlotSimulation(t, workerCount)
 			s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
-			for index := range 10 {
+			for index := range min(10, workerCount) { // Further developers would take turns.
 				s.submitJobs(fmt.Sprint(index), "night", 30, time.Hour)
 			}
 			s.runFor(simulationStep)

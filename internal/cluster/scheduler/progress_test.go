@@ -9,7 +9,6 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestLongUnitsFinishBesideEndlessSmallJobs(t *testing.T) {
@@ -82,19 +81,28 @@ func TestJobIsNotStarvedByItsOwnSession(t *testing.T) {
 }
 
 func TestShareArrivesInTimeBesideMoreHangingDevelopersThanSlots(t *testing.T) {
-	s := newSlotSimulation(t, 5)
-	for index := range 15 {
-		s.submitJobs(fmt.Sprint("rival ", index), "night", 1, time.Hour)
-	}
-	id := api.UnitID{JobID: s.submitJobs("ada", "change", 1, simulationStep)}
-	for s.Ledger.IsPending(id) {
-		if s.runFor(simulationStep); s.now > 30*time.Second {
-			t.Fatalf("the job has had no turn in %s", s.now)
+	for _, counts := range [][2]int{{5, 15}, {2, 6}, {3, 10}, {8, 39}, {20, 100}} {
+		s := newSlotSimulation(t, counts[0])
+		s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
+		for index := range counts[1] {
+			s.submitJobs(fmt.Sprint("rival ", index), "night", 1, time.Hour)
+		}
+		id := api.UnitID{JobID: s.submitJobs("ada", "change", 1, simulationStep)}
+		if s.runFor(shareTimeout); s.Ledger.IsPending(id) {
+			t.Errorf("with %d rivals on %d workers, the job has not started within %s", counts[1], counts[0], shareTimeout)
 		}
 	}
-	var violation error
-	if s.now > shareTimeout {
-		violation = fmt.Errorf("the job started after %s, expected at most %s", s.now, shareTimeout)
+}
+
+func TestShortTurnsEndForDevelopersWithFiniteUnits(t *testing.T) {
+	const developerCount, workerCount, unitDuration = 40, 4, 1500 * time.Millisecond
+	s := newSlotSimulation(t, workerCount)
+	s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
+	for index := range developerCount {
+		s.submitJobs(fmt.Sprint("developer ", index), "night", 1, unitDuration)
 	}
-	testutil.ExpectKnownBug(t, "with more hanging developers than slots, a turn can take longer than 5 s", violation)
+	s.runFor(developerCount * chainLength * unitDuration / workerCount * 11 / 10)
+	for _, record := range s.Ledger.Jobs {
+		s.requireStatus(api.UnitID{JobID: record.ID}, report.Complete, "")
+	}
 }
