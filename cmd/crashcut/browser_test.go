@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -77,14 +78,14 @@ func TestLivePageInBrowser(t *testing.T) {
 	b := browser.Start(t)
 	w.startCluster()
 	var printed atomic.Pointer[url.URL]
-	tunnel := w.forwardPort(func() string { return printed.Load().Host })
+	tunnel := w.forwardPort(func() string { return "127.0.0.1:" + printed.Load().Port() })
 	startPage := func(t *testing.T, configPath string) string {
 		scoped := *w
 		scoped.T = t
 		parsed, err := url.Parse(scoped.startCommand("web", "--port", "0", "--config", configPath))
 		w.requireSuccess(err)
 		printed.Store(parsed)
-		return "http://" + tunnel + parsed.Path
+		return "http://" + strings.Replace(tunnel, "127.0.0.1", parsed.Hostname(), 1) + parsed.Path
 	}
 	t.Run("first server", func(t *testing.T) {
 		b.OpenPage(startPage(t, "cluster/client.json"))
@@ -126,8 +127,8 @@ func TestLivePageInBrowser(t *testing.T) {
 	w.requireText(string(replayOutput), "the failure reproduces")
 
 	// A colleague's browser has no token of this developer, and the link holds none.
-	tunnel = w.forwardPort(func() string { return printed.Load().Host })
-	link := "http://" + tunnel + b.EvaluateText("location.pathname + location.hash")
+	tunnel = w.forwardPort(func() string { return "127.0.0.1:" + printed.Load().Port() })
+	link := "http://" + strings.Replace(tunnel, "127.0.0.1", printed.Load().Hostname(), 1) + b.EvaluateText("location.pathname + location.hash")
 	w.runCommand(0, "cluster", "issue", "bob", "--authority", "cluster/credentials/authority.json", "--output", "bob.json")
 	colleagueURL := startPage(t, "bob.json")
 	b.OpenPage(link)

@@ -4,6 +4,7 @@ import (
 	"crypto/subtle"
 	"net"
 	"net/http"
+	"net/url"
 
 	"github.com/prometheus/procfs"
 )
@@ -11,10 +12,17 @@ import (
 // RequireToken lets a browser, which has no client certificate, use the result of NewHandler. It serves views only
 // below the path /token/, which keeps other users of the machine and other sites in the browser from reading them.
 // The page itself holds no data. It stores the token in the browser, so that its own URLs have none and can be shared.
-func RequireToken(token string, views http.Handler) http.Handler {
+// Those are redirected to hostName. If that is new, no script that an earlier server on the port has left shares the page's origin.
+func RequireToken(hostName, token string, views http.Handler) http.Handler {
 	page := servePage(pageConfig{NeedsToken: true})
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", page)
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		if requested := (&url.URL{Host: request.Host}); requested.Hostname() != hostName {
+			http.Redirect(writer, request, "http://"+net.JoinHostPort(hostName, requested.Port())+"/", http.StatusFound)
+			return
+		}
+		page(writer, request)
+	})
 	mux.HandleFunc("GET /{token}/{view...}", func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case subtle.ConstantTimeCompare([]byte(request.PathValue("token")), []byte(token)) != 1:
@@ -28,7 +36,7 @@ func RequireToken(token string, views http.Handler) http.Handler {
 	return mux
 }
 
-// UserListener closes the IPv4 loopback connections of local users other than UserID and root. It protects
+// UserListener closes the loopback connections of local users other than UserID and root. It protects
 // the views from a user who has learned the token.
 type UserListener struct {
 	net.Listener

@@ -2,24 +2,25 @@ package web
 
 import (
 	"crypto/rand"
-	"errors"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/browser"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestTokenIsNotInTheStorageOfTheSharedOrigin(t *testing.T) {
 	b, token := browser.Start(t), rand.Text()
-	server := httptest.NewServer(RequireToken(token, NewHandler(newTestSource(t))))
+	server := httptest.NewServer(RequireToken("run.localhost", token, NewHandler(newTestSource(t))))
 	defer server.Close()
-	b.OpenPage(server.URL + "/" + token + "/")
+	b.OpenPage(strings.Replace(server.URL, "127.0.0.1", "run.localhost", 1) + "/" + token + "/")
 	b.WaitForText("Batches")
-	var violation error
-	if strings.Contains(b.EvaluateText("Object.values(localStorage).join()"), token) {
-		violation = errors.New("localStorage has the token")
+	for _, sharedHost := range []string{"127.0.0.1", "localhost", "earlier.localhost"} {
+		sharedURL := strings.Replace(server.URL, "127.0.0.1", sharedHost, 1)
+		if b.OpenPage(sharedURL + "/other/page"); b.EvaluateText("location.hostname + localStorage.length") != sharedHost+"0" {
+			t.Errorf("a page of %s can read %s", sharedHost, b.EvaluateText("Object.values(localStorage)"))
+		}
+		b.OpenPage(sharedURL + "/#causes=")
+		b.WaitForText("in all batches")
 	}
-	testutil.ExpectKnownBug(t, "a page that another user has served on the port can read the token of a later run", violation)
 }

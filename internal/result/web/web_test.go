@@ -141,7 +141,7 @@ func TestBatchIsComparedWithEarlierOnes(t *testing.T) {
 func TestViewsNeedTheToken(t *testing.T) {
 	source := newTestSource(t)
 	source.addJobs(1, 1, report.Complete, report.Summary{})
-	handler := RequireToken("secret", NewHandler(source))
+	handler := RequireToken("example.com", "secret", NewHandler(source))
 	for request, expected := range map[string]int{
 		"GET /": http.StatusOK, "GET /secret/": http.StatusOK, "GET /secret/views/cluster": http.StatusOK,
 		"GET /views/cluster": http.StatusUnauthorized, "GET /wrong/views/cluster": http.StatusUnauthorized,

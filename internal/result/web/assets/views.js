@@ -3,7 +3,7 @@
 const POLL_MILLISECONDS = 2000;
 const TOKEN_STORAGE_KEY = 'crashcut token';
 const UNAVAILABLE_MESSAGE = 'The cluster is not answering.';
-const TOKEN_MESSAGE = 'Open the URL that your "crashcut web" printed at its latest start, in this browser. This page then loads by itself.';
+const TOKEN_MESSAGE = 'Open the URL that your "crashcut web" printed at its latest start, in this browser. Then reload this page.';
 
 /** @type {PageConfig} */
 const config = JSON.parse(document.getElementById('config').textContent);
