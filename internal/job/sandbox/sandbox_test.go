@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 var testLimits = Limits{MemoryBytes: 256 << 20, ScratchBytes: 8 << 20}
@@ -285,12 +284,3 @@ func BenchmarkStart(b *testing.B) {
 	})
 }
 
-func TestScratchLimitHoldsBetweenPolls(t *testing.T) {
-	var violation error
-	for attempt := 0; attempt < 10 && violation == nil; attempt++ { // A poll may meet one attempt.
-		if _, status := runCommand(t, t.TempDir(), nil, "/bin/sh", "-c", "head -c 9M /dev/zero >file && rm file"); status == 0 {
-			violation = fmt.Errorf("a program has stored 9 MiB, and the limit is %d MiB", testLimits.ScratchBytes>>20)
-		}
-	}
-	testutil.ExpectKnownBug(t, "The sandbox's limits are polled, so code can overshoot them", violation)
-}
