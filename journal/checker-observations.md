@@ -41,8 +41,10 @@ in the middle of the alphabet is the newest. Inode numbers and System V IPC obje
 
 ### Watchpoints
 Sampling block counts missed `du` on a file over 64 KiB. A debug register on `st_blocks` now shows a load in any program, which replaces up to 17 runs
-per image. There are four registers per thread. Counting every unwatched field as used was sound, but would make each `stat` of a Go checker a read of
-the whole file. Those counts are still sampled (`tracing/late-block-count`).
+per image. There are four registers per thread. A count that none can follow, in a process with threads or with four live results, was sampled at first,
+and passed a broken program (`tracing/late-block-count`). It is now exact, and a read of the whole file, so no run has other counts. The price is that
+a Go checker which takes the size of a file depends on all of its sectors. Counts that follow from the size would need no watchpoint, but
+would pass a checker that detects holes.
 
 ## Missing programs and hidden files
 Refusing every failed search was the first idea. It fails at once: pyenv's shim searches for `greadlink` in every run, and the C library looks up

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,9 +21,6 @@ const maxNamedFileCount = 4
 // files that happens only if the checker is known to use times, or reversing them changes which files it opens. Otherwise only the
 // files that can be damaged are tried.
 const maxAlwaysNewestCount = 16
-
-// maxHoleVariantCount bounds the runs with other block counts.
-const maxHoleVariantCount = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
@@ -86,16 +82,8 @@ func (v *metadataVariation) confirmWidenedFailure(request observer.Request) erro
 	return err
 }
 
-// listVariants returns the requests with other block counts and times than first. Each varies one of the two.
+// listVariants returns the requests with other times than first.
 func listVariants(request observer.Request, first observer.Run) (variants []observer.Request) {
-	variantCount := min(first.UnwatchedPageCount, maxHoleVariantCount)
-	if variantCount < first.UnwatchedPageCount || first.Status != 0 {
-		variantCount = min(variantCount, 2)
-	}
-	for index := range variantCount {
-		variants = append(variants, request)
-		variants[index].HoleCount = cmp.Or(index, first.UnwatchedPageCount)
-	}
 	if len(first.TimedPaths) > 1 {
 		variants = append(variants, request)
 		variants[len(variants)-1].ReversesTimes = true

@@ -215,17 +215,25 @@ func (c *call) hasFileType(fileType uint32) bool {
 	return unix.Stat(ptrace.GetDescriptorPath(c.taskID, int32(c.getArgument(0))), &status) == nil && status.Mode&unix.S_IFMT == fileType
 }
 
-// getWriteLength returns the result that the call has if it is a complete write, or else 0.
-func (c *call) getWriteLength() (length uint64) {
+// listWriteBuffers returns the memory that the call reads if it is a write.
+func (c *call) listWriteBuffers() (buffers []unix.RemoteIovec) {
 	const maxVectorCount = 1024
 	switch c.registers.Orig_rax {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		length = c.getArgument(2)
+		return []unix.RemoteIovec{{Base: uintptr(c.getArgument(1)), Len: int(c.getArgument(2))}}
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		vectors := c.readMemory(c.getArgument(1), int(min(c.getArgument(2), maxVectorCount))*unix.SizeofIovec)
 		for ; len(vectors) >= unix.SizeofIovec; vectors = vectors[unix.SizeofIovec:] {
-			length += binary.NativeEndian.Uint64(vectors[8:])
+			buffers = append(buffers, unix.RemoteIovec{Base: uintptr(binary.NativeEndian.Uint64(vectors)), Len: int(binary.NativeEndian.Uint64(vectors[8:]))})
 		}
+	}
+	return buffers
+}
+
+// getWriteLength returns the result that the call has if it is a complete write, or else 0.
+func (c *call) getWriteLength() (length uint64) {
+	for _, buffer := range c.listWriteBuffers() {
+		length += uint64(buffer.Len)
 	}
 	return min(length, maxTransferLength)
 }

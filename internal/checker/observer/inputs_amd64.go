@@ -30,8 +30,8 @@ type input struct {
 	time unix.Timespec
 	size int64
 	// dataPageCount is the number of pages that are not all zeros. It is valid if isScanned.
-	dataPageCount                          int64
-	isScanned, isPunched, hasInexactBlocks bool
+	dataPageCount        int64
+	isScanned, isPunched bool
 }
 
 // inputs identifies the files that a run depends on, by whatever name the checker reaches them.

@@ -76,25 +76,43 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 			case registers.Rax != 0:
 				return nil
 			case c.registers.Orig_rax == unix.SYS_STATX:
-				if c.getArgument(3)&unix.STATX_BLOCKS != 0 {
-					defer c.watchBlockCount(address + uint64(unsafe.Offsetof(unix.Statx_t{}.Blocks)))
-				}
-				return editMemory(c, address, func(status *unix.Statx_t) {
-					size, blockCount := c.getAllocation(uint32(status.Mode), int64(status.Size))
-					status.Size, status.Blocks, status.Ctime, status.Btime = uint64(size), uint64(blockCount), status.Mtime, status.Mtime
-					if status.Mask&unix.STATX_MTIME == 0 { // The kernel omits the times that were not requested.
-						status.Btime.Sec = c.file.target.time.Sec
-					}
-				})
+				return c.editExtendedStatus(address)
 			default:
-				defer c.watchBlockCount(address + uint64(unsafe.Offsetof(unix.Stat_t{}.Blocks)))
-				return editMemory(c, address, func(status *unix.Stat_t) {
-					status.Size, status.Blocks = c.getAllocation(status.Mode, status.Size)
-					status.Ctim = status.Mtim
-				})
+				return c.editStatus(address)
 			}
 		}
 	}
+}
+
+func (c *call) editStatus(address uint64) error {
+	var watchCount func()
+	err := editMemory(c, address, func(status *unix.Stat_t) {
+		status.Blocks, watchCount = c.countBlocks(status.Mode, status.Size, address+uint64(unsafe.Offsetof(status.Blocks)))
+		status.Size, status.Ctim = getVisibleSize(status.Mode, status.Size), status.Mtim
+	})
+	if watchCount != nil {
+		watchCount()
+	}
+	return err
+}
+
+func (c *call) editExtendedStatus(address uint64) error {
+	var watchCount func()
+	err := editMemory(c, address, func(status *unix.Statx_t) {
+		var blockCount int64
+		if c.getArgument(3)&unix.STATX_BLOCKS != 0 {
+			blockCount, watchCount = c.countBlocks(uint32(status.Mode), int64(status.Size), address+uint64(unsafe.Offsetof(status.Blocks)))
+		}
+		status.Size, status.Blocks = uint64(getVisibleSize(uint32(status.Mode), int64(status.Size))), uint64(blockCount)
+		status.Ctime, status.Btime = status.Mtime, status.Mtime
+		if status.Mask&unix.STATX_MTIME == 0 { // The kernel omits the times that were not requested.
+			status.Btime.Sec = c.file.target.time.Sec
+		}
+	})
+	if watchCount != nil {
+		watchCount()
+	}
+	return err
 }
 
 // editMemory applies edit to the value at address in the task of c.
@@ -108,22 +126,30 @@ func editMemory[Value any](c *call, address uint64, edit func(*Value)) error {
 	return ptrace.WriteMemory(c.taskID, address, data)
 }
 
-// getAllocation returns the size and the block count that the checker sees of c.file.
-func (c *call) getAllocation(mode uint32, realSize int64) (size, blockCount int64) {
-	target := c.file.target
+func getVisibleSize(mode uint32, realSize int64) int64 {
+	if mode&unix.S_IFMT == unix.S_IFDIR {
+		return trace.PageSize
+	}
+	return realSize
+}
+
+// countBlocks returns the block count of c.file that the checker sees at address. watchCount is that of prepareBlockCount.
+func (c *call) countBlocks(mode uint32, realSize int64, address uint64) (blockCount int64, watchCount func()) {
 	switch {
 	case mode&unix.S_IFMT == unix.S_IFDIR:
-		return trace.PageSize, blocksPerPage
+		return blocksPerPage, nil
 	case mode&unix.S_IFMT != unix.S_IFREG || realSize == 0:
-		return realSize, 0
-	case !c.request.HasExactBlocks:
-		target.hasInexactBlocks = true
-		return realSize, max(countPages(realSize)-c.request.HoleCount, 0) * blocksPerPage
+		return 0, nil
 	}
+	needsExactCount, watchCount := c.prepareBlockCount(address)
+	if !needsExactCount {
+		return countPages(realSize) * blocksPerPage, watchCount
+	}
+	target := c.file.target
 	c.addRead(target, 0, image.WholeLength)
 	c.scanPages(c.file, nil)
 	holeCount := countPages(target.size) - target.dataPageCount
-	return realSize, max(countPages(realSize)-holeCount, 0) * blocksPerPage
+	return max(countPages(realSize)-holeCount, 0) * blocksPerPage, nil
 }
 
 // scanPages sets the dataPageCount of a regular file, once. It calls visitZeroPage, unless nil, for each allocated page of zeros.

@@ -47,9 +47,8 @@ type Request struct {
 	// AllowsFork lets the run be a fork of an earlier one. It must be equal in all requests to one observer.
 	AllowsFork bool
 	// With HasExactBlocks, st_blocks counts the pages that are not all zeros, so the status of a file reveals its content.
-	// Otherwise it counts every page up to the size, less HoleCount.
+	// Otherwise it counts every page up to the size, wherever UsesBlocks can show its use.
 	HasExactBlocks bool
-	HoleCount      int64
 	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
 	ReversesTimes bool
 	// NewestPath, unless empty, names a file that is newer than all others. Those after it in the order are then the oldest.
@@ -90,8 +89,6 @@ type Run struct {
 	OpenedPaths []string
 	// UsesBlocks is whether the checker has loaded a block count that Request.HasExactBlocks would have made exact.
 	UsesBlocks bool
-	// UnwatchedPageCount bounds the pages of each file whose block count it may have used without UsesBlocks.
-	UnwatchedPageCount int64
 	// UsesTimes is set if the checker is known to use the times of a status. It may do so without it.
 	UsesTimes bool
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.

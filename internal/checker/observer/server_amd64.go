@@ -137,9 +137,6 @@ type execution struct {
 	usesBlocks, usesTimes bool
 	// watchpoints is indexed by the ID of a task.
 	watchpoints map[int]watchpoints
-	// maxPageCount is that of the files with a watchpoint. hasUnwatchedCount is whether a load may have escaped those.
-	maxPageCount      int64
-	hasUnwatchedCount bool
 	// unfinishedCalls holds the call that each task is making, if its result is needed.
 	unfinishedCalls map[int]*call
 	// createdPaths are removed after the run.
@@ -208,9 +205,6 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
 		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), RemovedPaths: e.removedPaths,
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
-	}
-	if e.hasUnwatchedCount {
-		result.UnwatchedPageCount = e.maxPageCount
 	}
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
@@ -320,6 +314,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		return err
 	}
 	wasTouched := e.isTouched
+	c.recordWrittenCounts()
 	if err := c.interpretCall(); err != nil {
 		return err
 	}

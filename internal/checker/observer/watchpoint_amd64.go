@@ -14,7 +14,7 @@ import (
 )
 
 // Every stat returns a block count, which depends on the whole content of the file, and nearly every program ignores it.
-// A hardware watchpoint on that field shows whether the task loads it.
+// A hardware watchpoint on that field shows whether the task loads it. A count that none can follow is exact, and a read of the file.
 
 const (
 	// debugRegisterOffset is that of u_debugreg in struct user.
@@ -58,24 +58,34 @@ func (e *execution) setWatchpoints(taskID int, points watchpoints) {
 		}
 	}
 	err = errors.Join(err, setDebugRegister(taskID, controlRegister, control))
-	e.watchpoints[taskID], e.hasUnwatchedCount = points, e.hasUnwatchedCount || err != nil && !errors.Is(err, unix.ESRCH)
+	e.watchpoints[taskID], e.usesBlocks = points, e.usesBlocks || err != nil && !errors.Is(err, unix.ESRCH)
 }
 
-// watchBlockCount follows the count that c has returned at address.
-func (c *call) watchBlockCount(address uint64) {
-	if c.request.HasExactBlocks || c.usesBlocks || c.owner.reportsFieldUses || !c.file.target.hasInexactBlocks || c.isLoggedListing() {
-		return
+// prepareBlockCount reports whether the count that c returns at address must be exact. Otherwise the caller stores an inexact
+// one, and then calls watchCount unless that is nil.
+func (c *call) prepareBlockCount(address uint64) (needsExactCount bool, watchCount func()) {
+	if c.request.HasExactBlocks || c.usesBlocks || c.owner.reportsFieldUses || c.isLoggedListing() {
+		return c.request.HasExactBlocks, nil
 	}
 	points := c.watchpoints[c.taskID]
 	index := slices.IndexFunc(points[:], func(point watchpoint) bool {
 		return point.address == address || c.registers.Rsp-redZoneLength-point.address < maxStackLength || !point.isIntact(c.taskID)
 	})
-	c.maxPageCount = max(c.maxPageCount, countPages(c.file.target.size))
-	if index < 0 || c.owner.hasThreads {
-		c.hasUnwatchedCount = true
+	if index < 0 || c.owner.hasThreads { // The registers of a running thread cannot be set.
+		return true, nil
 	}
-	points[max(index, 0)] = watchpoint{address, c.readMemory(address, int(unsafe.Sizeof(unix.Stat_t{}.Blocks)))}
-	c.setWatchpoints(c.taskID, points)
+	return false, func() {
+		points[index] = watchpoint{address, c.readMemory(address, int(unsafe.Sizeof(unix.Stat_t{}.Blocks)))}
+		c.setWatchpoints(c.taskID, points)
+	}
+}
+
+// recordWrittenCounts treats a count in the buffers of a write as used, because a load by the kernel causes no trap.
+func (c *call) recordWrittenCounts() {
+	for _, point := range c.watchpoints[c.taskID] {
+		containsPoint := func(buffer unix.RemoteIovec) bool { return point.address-uint64(buffer.Base) < uint64(buffer.Len) }
+		c.usesBlocks = c.usesBlocks || point.address != 0 && slices.ContainsFunc(c.listWriteBuffers(), containsPoint) && point.isIntact(c.taskID)
+	}
 }
 
 // isLoggedListing reports whether the task is an ls that prints to the log, where no count affects the verdict.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The case large-block-count, with a checker that holds more block counts than the processor has watchpoints.
 # requires: cc
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 mkdir data && truncate -s 80K data/file
