@@ -22,7 +22,15 @@ Both misses were those of the prototype: a join with a timeout of 2 s, and `MPI_
 | move a hold past a collective that need not synchronize | not built: it must know that the rank signals nothing in between |
 | **a preloaded library that synchronizes less** | chosen: each execution still really happens. Files open on `MPI_COMM_SELF`, and empty reductions return |
 
-It does not buffer large sends, which would need progress while the sender computes (`TestLargeMPISendOrdersNothing`).
+At first it left sends and collectives alone, so a rendezvous or a broadcast tree counted as a wait.
+
+| option for those | result |
+|---|---|
+| the libraries' settings for eager limits and algorithms | rejected: they differ per transport, and MPICH has no linear broadcast |
+| messages on a private communicator | rejected: nonblocking calls on two communicators may start in either order, and would need a tag each |
+| **buffered sends, a progress thread, and one `MPI_Ialltoallw` per receiving rank** | chosen: a rank waits only for its own receive, which is also the request of a nonblocking call. It costs n calls per collective |
+
+The library must agree on a context when it creates a communicator, so no real execution lets a rank leave that call early.
 
 n calls that overtake each other need n reruns, since one is held at a time. The library reports barriers, which spare most holds. Eight HDF5
 ranks with 100 MB went from 56 holds in 24 reruns and 145 s to 16 in 13 and 76 s, in single runs with one rerun at a time. That includes

@@ -116,24 +116,36 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	return nil
 }
 
-// relaxMPI reports whether the program runs with preload/relaxed_mpi.c. That run then becomes t.baseline.
+// relaxMPI reports whether the program runs with the library in preload/. That run then becomes t.baseline.
 func (t *orderingTest) relaxMPI(ctx context.Context) bool {
-	var log *capture.Log
-	err := t.preloadSources(ctx, relaxedMPISource, lineBufferingSource)
-	if err == nil {
-		log, err = t.runControl(ctx)
+	sources := []string{"mpi_binding", lineBufferingSource, "mpi_sends", "mpi_collectives"}
+	if t.runRelaxedBaseline(ctx, append(sources, "mpi_files")) == nil {
+		return true
 	}
+	if err := t.runRelaxedBaseline(ctx, sources); err != nil {
+		t.addUntestedOrderings(fmt.Sprintf("all synchronization inside the installed MPI library counts as a wait (%v)", err), 0)
+		return false
+	}
+	t.addUntestedOrderings("the program needs the synchronization inside the installed MPI-IO, which counts as a wait", 0)
+	return true
+}
+
+func (t *orderingTest) runRelaxedBaseline(ctx context.Context, sources []string) error {
+	if err := t.preloadSources(ctx, sources...); err != nil {
+		return err
+	}
+	log, err := t.runControl(ctx)
 	if err == nil {
 		err = t.addLog(log, "MPI calls that synchronize only where the standard requires it")
 	}
-	if err != nil {
-		t.addUntestedOrderings("the program needs the synchronization inside the installed MPI-IO, which counts as a wait", 0)
-		return false
+	if err == nil {
+		t.setBaseline(log)
+		t.rerunCount++
 	}
-	t.setBaseline(log)
-	t.rerunCount++
-	return true
+	return err
 }
+
+const lineBufferingSource = "line_buffering"
 
 // budgetFraction divides Limits.MaxRerunCount to give the number of parts of one plan.
 const budgetFraction = 4

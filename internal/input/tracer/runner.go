@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	_ "embed"
+	"embed"
 	"errors"
 	"fmt"
 	"io"
@@ -28,10 +28,8 @@ import (
 var (
 	//go:embed sitecustomize.py
 	siteCustomization []byte
-	//go:embed preload/line_buffering.c
-	lineBufferingSource []byte
-	//go:embed preload/relaxed_mpi.c
-	relaxedMPISource []byte
+	//go:embed preload/*.c
+	preloadDirectory embed.FS
 )
 
 // loopbackEnvironment makes MPI libraries use the only network interface of the sandbox.
@@ -137,11 +135,20 @@ func startPipe(data []byte) (*os.File, error) {
 	return reader, err
 }
 
-// preloadSources makes the further runs load a library with the C sources.
-func (r *runner) preloadSources(ctx context.Context, sources ...[]byte) error {
+// preloadSources makes the further runs load a library that is compiled from the concatenation of preload/NAME.c.
+func (r *runner) preloadSources(ctx context.Context, names ...string) error {
+	var source []byte
+	for _, name := range names {
+		part, err := preloadDirectory.ReadFile("preload/" + name + ".c")
+		if err != nil {
+			return err
+		}
+		source = append(source, part...)
+	}
 	libraryPath := filepath.Join(r.scratchDirectory, "preload.so")
-	compiler := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-", "-ldl")
-	compiler.Stdin = bytes.NewReader(slices.Concat(sources...))
+	compiler := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-o", libraryPath, "-x", "c", "-", "-ldl", "-lpthread")
+	compiler.Stdin = bytes.NewReader(source)
+	r.request.PreloadedLibrary = nil
 	err := compiler.Run()
 	if err == nil {
 		r.request.PreloadedLibrary, err = os.ReadFile(libraryPath)

@@ -135,8 +135,7 @@ func TestShellJobsAreOrderedOnlyByTheirWaits(t *testing.T) {
 	}
 }
 
-// listOrderingMechanisms returns each NAME for which the three ranks of the program at sourcePath order a/NAME and b/NAME.
-func listOrderingMechanisms(t *testing.T, sourcePath string) string {
+func compileMPIProgram(t *testing.T, sourcePath string) string {
 	t.Helper()
 	testutil.RequirePrograms(t, "cc", "mpicc", "mpiexec")
 	for _, setting := range []string{"MPICH_CC=cc", "OMPI_CC=cc", "OMPI_ALLOW_RUN_AS_ROOT=1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1", "HYDRA_IFACE=lo"} {
@@ -147,8 +146,15 @@ func listOrderingMechanisms(t *testing.T, sourcePath string) string {
 	if output, err := exec.Command("mpicc", "-w", "-o", programPath, sourcePath).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	return programPath
+}
+
+// listOrderingMechanisms returns each NAME for which the ranks of the program at sourcePath order a/NAME and b/NAME.
+func listOrderingMechanisms(t *testing.T, sourcePath string, rankCount int) string {
+	t.Helper()
+	options := prepareOptions(t, "", "mpiexec", "-n", fmt.Sprint(rankCount), compileMPIProgram(t, sourcePath))
 	var ordered []string
-	for _, pair := range listOrderedPairs(recordExecutions(t, prepareOptions(t, "", "mpiexec", "-n", "3", programPath))) {
+	for _, pair := range listOrderedPairs(recordExecutions(t, options)) {
 		if first, second, _ := strings.Cut(pair, "<"); first == second {
 			ordered = append(ordered, first)
 		}
@@ -158,21 +164,45 @@ func listOrderingMechanisms(t *testing.T, sourcePath string) string {
 
 func TestMPIRanksAreOrderedOnlyByTheirWaits(t *testing.T) {
 	const expected = "any-source barrier broadcast chain duplicate gather matched-request matched nonblocking partial-gather probe request synchronous unprofiled wildcard"
-	if actual := listOrderingMechanisms(t, "testdata/ranks.c"); actual != expected {
+	if actual := listOrderingMechanisms(t, "testdata/ranks.c", 3); actual != expected {
 		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
 	}
 }
 
 func TestCollectiveMPIOpenOrdersNothing(t *testing.T) {
-	if actual := listOrderingMechanisms(t, "testdata/collective_open.c"); actual != "" {
+	if actual := listOrderingMechanisms(t, "testdata/collective_open.c", 3); actual != "" {
 		t.Errorf("the ranks are ordered by %q, expected no order", actual)
 	}
 }
 
 func TestLargeMPISendOrdersNothing(t *testing.T) {
-	var violation error
-	if actual := listOrderingMechanisms(t, "testdata/large_send.c"); actual != "" {
-		violation = fmt.Errorf("the ranks are ordered by %q, expected no order", actual)
+	if actual := listOrderingMechanisms(t, "testdata/large_send.c", 3); actual != "" {
+		t.Errorf("the ranks are ordered by %q, expected no order", actual)
 	}
-	testutil.ExpectKnownBug(t, "a send that the library does not buffer counts as a wait for the receiver", violation)
+}
+
+func TestMPICollectiveOrdersOnlyTheSourcesOfItsData(t *testing.T) {
+	const expected = "scan-of-lower-rank"
+	if actual := listOrderingMechanisms(t, "testdata/forwarding.c", 4); actual != expected {
+		t.Errorf("the ranks are ordered by %q, expected %q", actual, expected)
+	}
+}
+
+// The program prints a checksum of the result of each call.
+func TestRelaxedMPICallsHaveTheResultsOfTheInstalledOnes(t *testing.T) {
+	programPath := compileMPIProgram(t, "testdata/results.c")
+	r := &runner{scratchDirectory: t.TempDir()}
+	if err := r.preloadSources(t.Context(), "mpi_binding", "mpi_sends", "mpi_collectives"); err != nil {
+		t.Fatal(err)
+	}
+	runProgram := func(library string) string {
+		output, err := exec.Command("mpiexec", "-n", "3", "env", "LD_PRELOAD="+library, programPath).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return strings.Join(slices.Sorted(strings.Lines(string(output))), "")
+	}
+	if expected, actual := runProgram(""), runProgram(r.scratchDirectory+"/preload.so"); actual != expected || expected == "" {
+		t.Errorf("the results are\n%s\nexpected\n%s", actual, expected)
+	}
 }

@@ -79,7 +79,7 @@ func decodeCreation(op trace.Op, a argument) func(*call) {
 	}
 }
 
-// barrierPath is what preload/relaxed_mpi.c tries to remove before and after a barrier.
+// barrierPath is what preload/mpi_collectives.c tries to remove before and after a barrier.
 const barrierPath = "/crashcut/barrier"
 
 // decodeRemoval returns the decoder of unlink or rmdir. The type of the file tells which of them can succeed.
