@@ -16,3 +16,18 @@ samples states:
 
 A second listener in the target now covers `Restart`. A worker cannot know which files the user has, so any missing path outside the declared ones
 ends the job. Its first version logged that with `log.Fatal`, which opens the time zone file and so waited for its own listener.
+
+## Why a computed name is a limit
+The verdict is about the program in its declared environment, which the run and each restart share. What remains is the guess that the user
+meant to declare a variable. No tool can make that guess exactly:
+
+| option | result |
+|---|---|
+| pass and store every variable | the trace, which is uploaded and shared, holds each token and password of the shell |
+| refuse whenever an undeclared variable is set | every shell has dozens, so every recording is refused |
+| run with and without the variables, and compare | the deleted probe. A variable may matter in one crash state of 2^n, on a worker that does not have it |
+| a breakpoint on `syscall.Getenv` | sees a computed name, but needs a debugger on every target. It misses a program that filters `os.Environ()` by a prefix, as configuration libraries do. Refusing that call refuses `os/exec` and this SDK |
+
+A tool that does not copy secrets must withhold variables, and whether a program's result depends on one that it has not received is
+undecidable. Hermetic build systems and containers define the environment in the same way. The search for names stays, because it
+refuses the usual mistake and decides no verdict. `tracing/computed-variable` tests the promise: a declared variable reaches the restart whatever its name.
