@@ -196,7 +196,7 @@ func TestRelaxedMPICallsHaveTheResultsOfTheInstalledOnes(t *testing.T) {
 		t.Fatal(err)
 	}
 	runProgram := func(library string) string {
-		output, err := exec.Command("mpiexec", "-n", "3", "env", "LD_PRELOAD="+library, programPath).CombinedOutput()
+		output, err := exec.Command("mpiexec", "-n", "3", "env", "LD_PRELOAD="+library, programPath).Output()
 		if err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}
