@@ -16,7 +16,7 @@ import (
 )
 
 func main() {
-	var builds []mutants.Mutant
+	builds := designs.ListFaultBuilds()
 	for _, design := range designs.ListDesigns() {
 		builds = append(builds, design.ListBuilds()...)
 	}
