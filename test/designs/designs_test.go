@@ -29,17 +29,27 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// checkBuild compiles build, and returns the reports of its workload, or of all workloads if it names none.
-func checkBuild(t *testing.T, build mutants.Mutant) (reports []report.Report) {
+// checkBuild returns the complete reports of the workload of build, or of all workloads if it names none.
+func checkBuild(t *testing.T, build mutants.Mutant) []report.Report {
+	if !filepath.IsAbs(build.Workload) {
+		build.Workload = filepath.Join(workloadDirectory, build.Workload)
+	}
+	reports := runCheck(t, build, "-j", "2", "--model", cmp.Or(build.Model, stripefs.DefaultModel), build.Workload)
+	for _, result := range reports {
+		if result.Status != report.Complete {
+			t.Fatalf("the report is %+v, expected a complete job", result)
+		}
+	}
+	return reports
+}
+
+// runCheck compiles build, and returns the reports of `crashcut check` with its flags and arguments.
+func runCheck(t *testing.T, build mutants.Mutant, arguments ...string) (reports []report.Report) {
 	targetPath := filepath.Join(t.TempDir(), "target")
 	if err := build.BuildTarget(t.Context(), targetPath); err != nil {
 		t.Fatal(err)
 	}
-	arguments := []string{"check", "--json", "--quiet", "-j", "2", "--target", targetPath, "--model", cmp.Or(build.Model, stripefs.DefaultModel)}
-	if !filepath.IsAbs(build.Workload) {
-		build.Workload = filepath.Join(workloadDirectory, build.Workload)
-	}
-	arguments = append(append(arguments, build.Flags...), build.Workload)
+	arguments = slices.Concat([]string{"check", "--json", "--quiet", "--target", targetPath}, arguments, build.Flags)
 	var stderr strings.Builder
 	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), arguments...)
 	command.Stderr = &stderr
@@ -50,8 +60,8 @@ func checkBuild(t *testing.T, build mutants.Mutant) (reports []report.Report) {
 	}
 	for line := range bytes.Lines(output) {
 		var parsed report.Report
-		if err := json.Unmarshal(line, &parsed); err != nil || parsed.Status != report.Complete {
-			t.Fatalf("the report is %s (%v), expected a complete job", line, err)
+		if err := json.Unmarshal(line, &parsed); err != nil {
+			t.Fatalf("decode the report %s: %v", line, err)
 		}
 		reports = append(reports, parsed)
 	}
