@@ -78,5 +78,5 @@ identifiers of the check count too.
 
 The second call of an atomicity was the one after which the whole run passes again. Where updates overlap, that is the end of the
 last one. Restricting the search to the leaves of the damaged file fails, because a leaf's file is only the one read last. Continuing
-one rank in down-closed sets fails too, because each server's order pulls in the others. The guard is therefore evaluated with all
-other files or ranks held at the witness. The explicit engine has no guard, and keeps the earlier rule.
+one rank in down-closed sets fails too, because each server's order pulls in the others. Evaluating the guard with all
+other files or ranks held at the witness [depended on the division](bugs/commands-K17-division.md), so in that case the call is now the own rank's copy of the second. The explicit engine has no guard, and keeps the earlier rule.

@@ -44,7 +44,7 @@ Ranges cost less in total than the whole, because the formulas of a run grow wit
 
 With a budget of 5 to 8 ms, 75 of 123 small night jobs were divided. All kept their counts and finding IDs. In 14 of the 61 divided ones with
 findings, the witness or its orderings differed from the undivided job's, because the search for it depends on the order in which terms were
-built. In one, whose finding has two symptoms, so did the title and the `cause_id`. A job always divides in the same way.
+built. In one, whose finding has two symptoms, so did the title and the `cause_id`. That was [fixed later](bugs/commands-K17-division.md).
 
 ## Continuation
 

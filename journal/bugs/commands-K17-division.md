@@ -1,11 +1,21 @@
-# Another division changes a witness (open)
+# Another division changed a witness
 
-Known since 0f8e7ff (K17). With a small work budget, 19 of the night's broken forms get another witness. Each is valid, and a job always divides in the same way.
+Known since 0f8e7ff (K17). Measured on the 65 broken forms of the night in two sizes, each explored whole and with work budgets of 1 and 6 ms:
+48 of the 130 got another witness, other orderings or another `cause_id`. Now none does.
 
-- **Cause:** shrinking starts from the solver's first model, which depends on the order in which terms were built.
-- **Tried:** start from the least crash of each leaf, with the earliest cut and then the latest losses, found by bisection with the solver. All 19 then agreed,
-  at no measurable cost. But leaves are grouped by the same model, so the groups changed: of 177 scripts, `scr-index_in_place` got another ID, and one finding
-  gained the file of another. It was not kept.
-- **Tried next:** the least crash only for shrinking, with the groups as before. Of 65 broken forms, 4 instead of 19 then depended on the division. But 47 got
-  other findings in an undivided job, and `scr-index_in_place` another ID again. Without it, no ID or `cause_id` of the 65 depends on the division. It was not kept.
-- **Test:** `TestFindingsDoNotDependOnTheDivision`, expected to fail.
+- **Cause:** a class has many formulas, and each division builds another. Three steps of the explanation read the formula instead of its class:
+  the grouping of leaves and the shrinker started from the solver's first model, and the second call of an atomicity came from evaluating the formula
+  on sets that are not down-closed, where its value is arbitrary.
+- **Fix:** `guard.LexicographicSearch` finds the least crash of a class: a kill before a power loss, then the earliest latest node, then the
+  loss of sectors only, then the latest losses. The nodes of any formula of the class determine it, because the highest node in which two least
+  candidates differ is a literal of each. The search is tested against enumeration, and costs 1% of exploring and explaining those forms.
+  It replaces the solver's preference for some operands. The second call now comes from down-closed sets, and from the trace where the order of a
+  server leaves the class without that information. It is the same call as before in all 130.
+- **Price:** 93 of the 130 have another witness than before, and `scr-index_in_place` has another ID, since its ID names the call that follows the
+  witness's step. Two earlier attempts were dropped for that change. No canonical order can reproduce what the solver happened to return.
+- **What failed:** taking the copy of the second call by its ordinal in the whole trace named a write of the next step. The ordinal now counts from
+  the other rank's copy of the first call.
+- **Bound:** the search ends after about half a second of solver steps, and then keeps the best crash so far.
+- **Still open:** the lazy evaluator gives merged branches the last-read file of the longest one, so the files in the rule `may be damaged` can differ
+  (`index_rebuild`, 2 of 130).
+- **Test:** `TestFindingsDoNotDependOnTheDivision`.

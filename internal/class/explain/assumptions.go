@@ -168,13 +168,6 @@ func (g literalGroups) listOperations(kind finding.OperationKind) []*finding.Ope
 	return operations
 }
 
-func (s *edgeSearch) listLiterals(nodes []persistence.Node) (literals []guard.Guard) {
-	for _, node := range nodes {
-		literals = append(literals, s.table.NewLiteral(node))
-	}
-	return literals
-}
-
 // applyKind returns class without the crashes that violate an edge of kind between its literals.
 func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present literalGroups) guard.Guard {
 	conjuncts, triggers := []guard.Guard{class}, present.listOperations(kind.trigger)

@@ -76,8 +76,8 @@ type leafGroup struct {
 	// earliest is the index of the leaf whose class can occur first, at the node position.
 	earliest int
 	position persistence.Node
-	// member implies the class of that leaf. A repeated search for one could exceed the budget.
-	member guard.Cube
+	// member is in the class of that leaf. A repeated search for one could exceed the budget.
+	member member
 }
 
 // explainLevel assigns to a cause each leaf that is satisfiable outside lower, and returns their union.
@@ -156,7 +156,7 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 	var groups []*leafGroup
 	bySignature := map[signature]*leafGroup{}
 	for _, leaf := range leaves {
-		cube, isKill, answer := e.findCube(e.table.And(leaf.Guard, lower.Not()), solverStepBudget)
+		found, answer := e.findMember(e.table.And(leaf.Guard, lower.Not()), solverStepBudget)
 		if answer == guard.Unknown {
 			limit := task.LimitError{Reason: undecidedReason, Source: leaf.Failure.Damage}
 			e.limits[limit] = append(e.limits[limit], leaf.Guard)
@@ -164,20 +164,16 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 		if answer != guard.Satisfiable {
 			continue
 		}
-		position := slices.Max(append(cube.In, finding.NoNode))
-		outNode := finding.NoNode
-		if len(cube.Out) > 0 {
-			outNode = slices.Min(cube.Out)
-		}
+		position, outNode := e.findBounds(found)
 		layer := leaf.Failure.Layer
-		key := signature{leaf.Failure.Damage, isKill, finding.GetSites(e.graph, layer, position), finding.GetSites(e.graph, layer, outNode)}
+		key := signature{leaf.Failure.Damage, found.isKill, finding.GetSites(e.graph, layer, position), finding.GetSites(e.graph, layer, outNode)}
 		group := bySignature[key]
 		if group == nil {
-			group = &leafGroup{position: position, member: cube}
+			group = &leafGroup{position: position, member: found}
 			bySignature[key], groups = group, append(groups, group)
 		}
 		if position < group.position {
-			group.earliest, group.position, group.member = len(group.leaves), position, cube
+			group.earliest, group.position, group.member = len(group.leaves), position, found
 		}
 		group.leaves = append(group.leaves, leaf)
 	}
@@ -187,26 +183,17 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 
 // findOrdering shrinks a member of class, within fails, to a witness and its cause.
 func (e *explainer) findOrdering(class, fails guard.Guard, stepBudget int) (witness persistence.Set, ordering finding.Cause, found bool) {
-	e.solver.IsPreferred = e.isSectorLoss
-	cube, _, answer := e.findCube(class, stepBudget)
-	if e.solver.IsPreferred = nil; answer == guard.Unknown {
-		cube, _, answer = e.findCube(class, stepBudget)
-	}
+	m, answer := e.findMember(class, stepBudget)
 	if answer != guard.Satisfiable {
 		return nil, ordering, false
 	}
-	witness, ordering = e.shrinkMember(cube, fails)
+	witness, ordering = e.shrinkMember(m, fails)
 	return witness, ordering, true
 }
 
-func (e *explainer) shrinkMember(member guard.Cube, fails guard.Guard) (persistence.Set, finding.Cause) {
-	return finding.Explain(e.graph, buildCrash(e.graph, member), func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
-}
-
-// isSectorLoss makes the solver prefer to lose a sector, which takes no other operation with it.
-func (e *explainer) isSectorLoss(f guard.Guard) bool {
-	node, isIn, isLiteral := e.table.GetLiteral(f)
-	return isLiteral && !isIn && e.graph.IsPersist(node) && e.graph.GetEffects(node)[0].Kind == persistence.SetSector
+// shrinkMember shrinks the least crash in the class of m.
+func (e *explainer) shrinkMember(m member, fails guard.Guard) (persistence.Set, finding.Cause) {
+	return finding.Explain(e.graph, e.findLeastCrash(m), func(set persistence.Set) bool { return e.isFailingPair(fails, set) })
 }
 
 // addWitness adds found to the cause with its ID, which it creates if necessary, and returns that cause.
@@ -220,7 +207,7 @@ func (e *explainer) addWitness(leaves, members []explore.Leaf, found finding.Exa
 	if index >= 0 {
 		added.failure = *leaves[index].Failure
 	}
-	added.Cause.Second = e.findOwnRepair(added, e.table.Or(e.images.knownClass, e.images.unexplored))
+	added.Cause.Second = e.findOwnRepair(added, e.table.Or(e.images.knownClass, e.images.unexplored), leaves)
 	id := finding.GetID(e.graph, added.failure, found.Cause)
 	if e.causes[id] == nil {
 		e.causes[id] = &cause{first: example{found, added.failure}, lower: e.lower}

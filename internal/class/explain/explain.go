@@ -170,19 +170,20 @@ func (e *explainer) limitStepBudget(stepBudget int) int {
 	return stepBudget
 }
 
-// findCube returns literals that imply f, for a process kill if one satisfies f.
-func (e *explainer) findCube(f guard.Guard, stepBudget int) (cube guard.Cube, isKill bool, answer guard.Answer) {
+// findMember returns any member of the class f, and a process kill if one satisfies f.
+func (e *explainer) findMember(f guard.Guard, stepBudget int) (m member, answer guard.Answer) {
 	stepBudget = e.limitStepBudget(stepBudget)
 	defer func() {
 		if answer == guard.Satisfiable && e.solverStepLimit == 0 {
 			e.solverStepLimit = e.table.GetSolverStepCount() + totalSolverStepBudget
 		}
 	}()
-	if e.solver.Solve(e.assumeNoLoss(f), stepBudget, &cube) == guard.Satisfiable {
-		return cube, true, guard.Satisfiable
+	var cube guard.Cube
+	if kills := e.assumeNoLoss(f); e.solver.Solve(kills, stepBudget, &cube) == guard.Satisfiable {
+		return member{kills, cube, true}, guard.Satisfiable
 	}
 	answer = e.solver.Solve(f, stepBudget, &cube)
-	return cube, false, answer
+	return member{f, cube, false}, answer
 }
 
 // buildCrash returns the member of cube with the smallest cut and, for that cut, the fewest losses.

@@ -16,7 +16,7 @@ func TestSearchesShareOneBudgetAfterTheFirstWitness(t *testing.T) {
 		class    string
 		expected int
 	}{{"mark & (!sector0 | !sector1)", solverStepBudget}, {"sector0 & !sector1 | sector1 & !sector0", reducedStepBudget}} {
-		e.findCube(graphtest.ParseGuard(t, table, test.class), solverStepBudget)
+		e.findMember(graphtest.ParseGuard(t, table, test.class), solverStepBudget)
 		if stepBudget := e.limitStepBudget(solverStepBudget); stepBudget != test.expected {
 			t.Errorf("after %q the step budget is %d, expected %d", test.class, stepBudget, test.expected)
 		}

@@ -10,9 +10,8 @@ type query struct {
 	firstRoundStepCount int
 	// ignoredCount is the number of initial assumptions whose disjunctions only propagate. Satisfiable then proves nothing.
 	ignoredCount int
-	// model, if not nil, receives a cube that implies the assumptions. isPreferred, if not nil, selects the disjuncts to try first.
-	model       *Cube
-	isPreferred func(Guard) bool
+	// model, if not nil, receives a cube that implies the assumptions.
+	model *Cube
 }
 
 // strategy selects heuristics. Each of the four is ten times faster than another on some formulas, so a long search takes them in turn.
@@ -168,23 +167,15 @@ func (p *cdclSolver) selectDisjunct(operands []Guard, previousIndex int, q *quer
 			return index
 		}
 	}
-	selectedIndex := -1
 	for count, index := 0, previousIndex; count < len(operands); count, index = count+1, index+1 {
 		if index == len(operands) {
 			index = 0
 		}
-		disjunct := operands[index].Not()
-		if p.isTrue[disjunct.Not()] || p.isRefuted(disjunct) {
-			continue
-		}
-		if q.isPreferred == nil || p.isTrue[disjunct] || q.isPreferred(disjunct) {
+		if !p.isTrue[operands[index]] && !p.isRefuted(operands[index].Not()) {
 			return index
 		}
-		if selectedIndex < 0 {
-			selectedIndex = index
-		}
 	}
-	return selectedIndex
+	return -1
 }
 
 // isRefuted is isFalse that also derives the falsity of a formula from its window, or from an operand.

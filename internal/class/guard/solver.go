@@ -1,10 +1,6 @@
 package guard
 
-import (
-	"slices"
-
-	"lakemoor.example/crashcut/internal/model/persistence"
-)
+import "lakemoor.example/crashcut/internal/model/persistence"
 
 // Answer is the result of a satisfiability search.
 type Answer uint8
@@ -34,9 +30,6 @@ type Solver struct {
 	literals       []Guard
 	cells          []cell
 	pendingClauses pendingClauses
-
-	// IsPreferred, if set, selects the operands that Solve tries first.
-	IsPreferred func(Guard) bool
 
 	promoted       map[Guard]bool
 	promotedBase   []Guard // Promoted clauses that were assumed before the search.
@@ -169,7 +162,7 @@ func (s *Solver) Solve(f Guard, stepBudget int, model *Cube) Answer {
 	if answer := s.searchFormula(f, min(stepBudget, searchStepLimit), model); answer != Unknown {
 		return answer
 	}
-	return s.solveLarge(f, stepBudget, query{model: model, isPreferred: s.IsPreferred})
+	return s.solveLarge(f, stepBudget, query{model: model})
 }
 
 // solveLarge is Solve by clause learning, with the options of q. Bisection interrupts that once if it takes long.
@@ -301,22 +294,8 @@ func (s *Solver) appendCandidates(clause Guard) bool {
 	return false
 }
 
-func (s *Solver) compareCandidates(a, b Guard) int {
-	switch isFirstPreferred := s.IsPreferred(a); {
-	case isFirstPreferred == s.IsPreferred(b):
-		return 0
-	case isFirstPreferred:
-		return -1
-	default:
-		return 1
-	}
-}
-
 func (s *Solver) tryCandidates(start int, depth int32) Answer {
 	end := len(s.candidates)
-	if s.IsPreferred != nil {
-		slices.SortStableFunc(s.candidates[start:end], s.compareCandidates)
-	}
 	for index := start; index < end; index++ {
 		candidate, mark := s.candidates[index], s.GetMark()
 		if s.assumeFormula(candidate, depth+1) {

@@ -160,16 +160,11 @@ func (s *shrinker) dropConcurrentEvents(required []persistence.Node) {
 	}
 }
 
-// FindFirstPassingNode adds nodes to a copy of witness, without their predecessors, and returns the one at which it
-// stops failing, or NoNode.
-func FindFirstPassingNode(witness persistence.Set, nodes []persistence.Node, fails func(persistence.Set) bool) persistence.Node {
-	index := findFirstPass(len(nodes), func(index int) bool {
-		continued := slices.Clone(witness)
-		for _, node := range nodes[:index+1] {
-			continued.Add(node)
-		}
-		return fails(continued)
-	})
+// FindFirstPassingNode adds nodes and their predecessors to a copy of witness, and returns the one at which it stops failing, or NoNode.
+func FindFirstPassingNode(
+	g *persistence.Graph, witness persistence.Set, nodes []persistence.Node, fails func(persistence.Set) bool,
+) persistence.Node {
+	index := findFirstPass(len(nodes), func(index int) bool { return fails(addNodes(g, witness, nodes[:index+1]...)) })
 	return append(slices.Clip(nodes), NoNode)[index]
 }
 
