@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -35,8 +33,6 @@ type measurement struct {
 	runner execution.Runner
 	slots  chan struct{}
 	group  sync.WaitGroup
-	// startTimes maps the *unitTiming of each running unit to its time.Time.
-	startTimes sync.Map
 
 	mutex  sync.Mutex
 	tree   job.Tree
@@ -46,23 +42,23 @@ type measurement struct {
 }
 
 // runUnit runs a unit, and starts those that its result makes pending.
-func (m *measurement) runUnit(spec job.Spec, unit job.Unit, timing *unitTiming) {
+func (m *measurement) runUnit(ctx context.Context, spec job.Spec, unit job.Unit, timing *unitTiming) {
 	m.slots <- struct{}{}
 	start := time.Now()
 	timing.Kind = unit.DescribeKind()
-	m.startTimes.Store(timing, start)
-	result, err := m.runner.Execute(context.Background(), spec, unit)
+	result, err := m.runner.Execute(ctx, spec, unit)
 	timing.WallSeconds = time.Since(start).Seconds()
-	m.startTimes.Delete(timing)
 	<-m.slots
-	exitOnError(err)
 	timing.Seconds, timing.ChildCount = result.Summary.Statistics.CPUSeconds, len(result.Children)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.Report.Status.IsFinal() {
 		return
 	}
-	m.Units = append(m.Units, timing)
+	if m.Units = append(m.Units, timing); err != nil {
+		timing.Seconds, m.Report.Status, m.Report.Error = timing.WallSeconds, report.Incomplete, fmt.Sprintf("%s: %v", timing.Kind, err)
+		return
+	}
 	transition := m.tree.ApplyResult(&m.Report.Summary, timing.Path, result)
 	m.Report.Status, m.Report.Error = transition.Status, transition.Error
 	for _, path := range transition.AddedPaths {
@@ -74,7 +70,7 @@ func (m *measurement) runUnit(spec job.Spec, unit job.Unit, timing *unitTiming) 
 		}
 		spec, child := m.spec.Resolve(&m.Report.Summary), m.tree.Pending[path]
 		m.group.Go(func() {
-			m.runUnit(spec, child, &unitTiming{Path: path, StartTime: predecessor.getEndTime(), predecessor: predecessor})
+			m.runUnit(ctx, spec, child, &unitTiming{Path: path, StartTime: predecessor.getEndTime(), predecessor: predecessor})
 		})
 	}
 }
@@ -89,27 +85,4 @@ func (m *measurement) findLastUnit(rootPath string) (last *unitTiming) {
 	return last
 }
 
-// exitUnfinished removes directory, and ends the program with the running units and the cost of the finished ones.
-func (m *measurement) exitUnfinished(directory string) {
-	m.mutex.Lock()
-	finishedSeconds, runningSeconds := map[string]float64{}, map[string]float64{}
-	for _, unit := range m.Units {
-		finishedSeconds[unit.Kind] += unit.Seconds
-	}
-	for timing, start := range m.startTimes.Range {
-		runningSeconds[timing.(*unitTiming).Kind] += time.Since(start.(time.Time)).Seconds()
-	}
-	_ = os.RemoveAll(directory) // The running units may still write there.
-	log.Fatalf("unfinished; seconds of running units:%s; of %d finished:%s",
-		formatSeconds(runningSeconds), len(m.Units), formatSeconds(finishedSeconds))
-}
-
-// formatSeconds omits the kinds below one second.
-func formatSeconds(secondsByKind map[string]float64) (text string) {
-	for kind, seconds := range secondsByKind {
-		if seconds >= 1 {
-			text += fmt.Sprintf(" %s %.0f", kind, seconds)
-		}
-	}
-	return text
-}
+func (m *measurement) getCriticalSeconds() float64 { return m.findLastUnit(job.RootPath).getEndTime() }

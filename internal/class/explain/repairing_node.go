@@ -24,7 +24,9 @@ func (e *explainer) findOwnRepair(x example, fails guard.Guard, leaves []explore
 	}
 	isFailing := func(set persistence.Set) bool { return e.table.Evaluate(fails, set) }
 	isOnFile := func(call *trace.Call) bool { return call.Rank == first.Rank && call.FileID == first.FileID }
-	isOwn := func(call *trace.Call) bool { return isOnFile(call) || call.Rank == first.Rank && call.Rank != second.Rank }
+	isOwn := func(call *trace.Call) bool {
+		return isOnFile(call) || call.Rank == first.Rank && call.Rank != second.Rank
+	}
 	own := slices.DeleteFunc(e.listChanges(x, isOwn), x.Witness.Contains)
 	end := finding.NoNode
 	if first.Rank != second.Rank && e.hasCopy(first, second) {
@@ -33,7 +35,9 @@ func (e *explainer) findOwnRepair(x example, fails guard.Guard, leaves []explore
 		end = own[len(own)-1]
 	}
 	for _, isInScope := range []func(*trace.Call) bool{isOnFile, isOwn} {
-		isOmitted := func(node persistence.Node) bool { return x.Witness.Contains(node) || end != finding.NoNode && node > end }
+		isOmitted := func(node persistence.Node) bool {
+			return x.Witness.Contains(node) || end != finding.NoNode && node > end
+		}
 		changes := slices.DeleteFunc(e.listChanges(x, isInScope), isOmitted)
 		if node := finding.FindFirstPassingNode(g, x.Witness, changes, isFailing); node != finding.NoNode {
 			return node
