@@ -116,6 +116,9 @@ func (c *causalHistory) findSuccessor(process int, u *update) int {
 func (c *causalHistory) keepEarliestCandidates(candidates []*update) (earliest []*update) {
 	for _, u := range candidates {
 		isEarlier := func(other *update) bool {
+			if u.prefix != nil {
+				return other.prefix.required.isSubsetOf(u.prefix.required)
+			}
 			return other.isInitial() || c.order.HappensBefore(other.call.Begin, u.call.Begin)
 		}
 		if !slices.ContainsFunc(earliest, isEarlier) {
@@ -171,23 +174,38 @@ func newCausalKey(name string, numbers ...int) string {
 	return string(key)
 }
 
+func newCandidateKey(name string, candidates []*update, numbers ...int) string {
+	key := []byte(newCausalKey(name, numbers...))
+	for _, u := range candidates {
+		key = append(key, ';')
+		for _, part := range u.listParts() {
+			key = strconv.AppendInt(append(key, ','), int64(part.callIndex), 10)
+		}
+		if u.prefix != nil {
+			key = append(append(key, '/'), u.prefix.key...)
+		}
+	}
+	return string(key)
+}
+
 // maxEnumeratedUpdateCount is the number of updates up to which each predicate branches on all values of an observation.
 const maxEnumeratedUpdateCount = 8
 
-// isCandidateAtLeast reports whether the candidate that selectOne returns has at least the callIndex, or there is none. All
+// isCandidateAtLeast reports whether selectIndex returns at least callIndex for the candidates, or there is none. All
 // calls share one exploration of the values.
-func (j causalJudge) isCandidateAtLeast(name string, o *observation, callIndex int, selectOne func([]*update) *update) bool {
+func (j causalJudge) isCandidateAtLeast(name string, o *observation, callIndex int, selectIndex func([]*update) int) bool {
 	isAtLeast, _ := j.context.IsAtLeast(newCausalKey(name, o.index), func(context task.Context) (int64, error) {
 		if candidates := o.listCandidates(context); len(candidates) > 0 {
-			return int64(selectOne(candidates).callIndex), nil
+			return int64(selectIndex(candidates)), nil
 		}
 		return math.MaxInt64, nil
 	}, int64(callIndex))
 	return isAtLeast
 }
 
-func selectFirst(candidates []*update) *update { return candidates[0] }
-func selectLast(candidates []*update) *update  { return candidates[len(candidates)-1] }
+func selectFirst(candidates []*update) int     { return candidates[0].callIndex }
+func selectLast(candidates []*update) int      { return candidates[len(candidates)-1].callIndex }
+func selectFirstPart(candidates []*update) int { return candidates[0].listParts()[0].callIndex }
 
 // keepsCandidate reports whether an observation has a started candidate that the update does not supersede. If isExact, that
 // candidate must be able to survive.
@@ -196,7 +214,16 @@ func (j causalJudge) keepsCandidate(s supersession, isExact bool) bool {
 	if s.isCompatible != nil && s.isCompatible(j.context, u) {
 		return true
 	}
-	if !s.isSelective && len(s.updates) > maxEnumeratedUpdateCount {
+	switch {
+	case s.isSelective || len(s.updates) <= maxEnumeratedUpdateCount:
+	case s.sector != nil:
+		if j.isCandidateAtLeast("excluded", s.observation, u.callIndex+1, s.sector.findFirstExcluded) {
+			return true
+		}
+		if !j.isCandidateAtLeast("allowed", s.observation, u.callIndex, s.sector.findLastAllowed) {
+			return false
+		}
+	default:
 		// A name update also supersedes what precedes the creation of its object.
 		end := u.callIndex
 		if u.object != nil {
@@ -254,12 +281,13 @@ func (j causalJudge) areIntact(process, start, end int, isExact bool) bool {
 // canAnySurvive reports whether one of the candidates can survive, given that durable is. It does not ask whether a call
 // that began before durable is exactly intact, because that can depend on durable.
 func (j causalJudge) canAnySurvive(candidates []*update, durable *update) bool {
-	numbers := []int{durable.callIndex}
-	for _, u := range candidates {
-		numbers = append(numbers, u.callIndex)
-	}
-	return j.holdsForAny(newCausalKey("any", numbers...), len(candidates), func(j causalJudge, index int) bool {
+	return j.holdsForAny(newCandidateKey("any", candidates, durable.callIndex), len(candidates), func(j causalJudge, index int) bool {
 		u := candidates[index]
+		if u.prefix != nil {
+			return j.holdsForAllParts("parts", u, durable.callIndex, func(j causalJudge, part *update) bool {
+				return j.canAnySurvive([]*update{part}, durable)
+			})
+		}
 		key := newCausalKey("survives", durable.callIndex, u.callIndex)
 		return u.isInitial() || j.holdsForAll(key, 2*len(j.processes)+1, func(j causalJudge, index int) bool {
 			process, isExact := index/2, index%2 == 1
@@ -277,12 +305,18 @@ func (j causalJudge) canAnySurvive(candidates []*update, durable *update) bool {
 	})
 }
 
+// holdsForAllParts is holdsForAll on the parts of u. name and number identify predicate.
+func (j causalJudge) holdsForAllParts(name string, u *update, number int, predicate func(causalJudge, *update) bool) bool {
+	parts := u.listParts()
+	return j.holdsForAll(newCandidateKey(name, parts, number), len(parts), func(j causalJudge, index int) bool { return predicate(j, parts[index]) })
+}
+
 func (j causalJudge) isSynced(u *update) bool {
 	isMet, _ := judge{history: j.history, context: j.context}.isMet(&u.durability)
 	return isMet
 }
 
-// isEvident reports whether the calls before call are durable because it is synced, or the only earliest candidate of an observation.
+// isEvident reports whether the calls before call are durable because it is synced, or in the only earliest candidate of an observation.
 func (j causalJudge) isEvident(call *causalCall) bool {
 	return j.holdsForAny(newCausalKey("evident", call.callIndex), len(call.observations)+1, func(j causalJudge, index int) bool {
 		if index == len(call.observations) {
@@ -290,11 +324,12 @@ func (j causalJudge) isEvident(call *causalCall) bool {
 		}
 		o := call.observations[index]
 		if len(o.updates) > maxEnumeratedUpdateCount &&
-			(!j.isCandidateAtLeast("first", o, call.callIndex, selectFirst) || j.isCandidateAtLeast("first", o, call.callIndex+1, selectFirst)) {
+			(!j.isCandidateAtLeast("first", o, call.callIndex, selectFirst) || j.isCandidateAtLeast("part", o, call.callIndex+1, selectFirstPart)) {
 			return false
 		}
 		earliest := j.keepEarliestCandidates(o.listCandidates(j.context))
-		return len(earliest) == 1 && earliest[0].callIndex == call.callIndex && j.context.HasExecutedAny(call.call.Begin)
+		isCall := func(u *update) bool { return u.callIndex == call.callIndex }
+		return len(earliest) == 1 && slices.ContainsFunc(earliest[0].listParts(), isCall) && j.context.HasExecutedAny(call.call.Begin)
 	})
 }
 

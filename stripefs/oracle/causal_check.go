@@ -56,12 +56,12 @@ func (j causalJudge) checkCall(call *causalCall) error {
 func (j causalJudge) checkObservation(o *observation) error {
 	candidates := o.listCandidates(j.context)
 	earliest := j.keepEarliestCandidates(candidates)
-	if o.file != nil && !j.hasAnyStarted(earliest) {
-		// contractPhase accepts single bytes of several calls, which have no observation.
-		if _, hasName := findHandle(j.context, o.file); hasName {
-			return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: o.file.source}
-		}
-		return nil
+	isUnstarted := o.file != nil && !j.hasAnyStarted(earliest)
+	if isUnstarted && o.requiresCandidate(j.context) {
+		return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: o.file.source}
+	}
+	if isUnstarted && len(earliest) > 0 {
+		return newFailure(damageForeignData, o.path, "data of calls that had started", j.describeUpdate(earliest[0]))
 	}
 	if len(earliest) > 1 && !j.canAnySurvive(earliest, initialUpdate) {
 		expected := "the calls before " + j.describeUpdate(earliest[0]) + ", or those before another call with that effect"
@@ -74,6 +74,11 @@ func (j causalJudge) checkObservation(o *observation) error {
 }
 
 func (j causalJudge) hasAnyStarted(candidates []*update) bool {
+	if len(candidates) > 0 && candidates[0].prefix != nil {
+		return j.holdsForAny(newCandidateKey("started", candidates), len(candidates), func(j causalJudge, index int) bool {
+			return j.holdsForAllParts("began", candidates[index], 0, func(j causalJudge, part *update) bool { return j.hasAnyStarted([]*update{part}) })
+		})
+	}
 	var begins []int32
 	for _, u := range candidates {
 		if u.isInitial() {
@@ -137,7 +142,7 @@ func (j causalJudge) checkProof(o *observation, candidates []*update) error {
 	if j.hasLiveCandidate(o, candidates, largestSet) || j.isSmallestSetSufficient() {
 		return nil
 	}
-	return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: j.getSource(selectLast(candidates).call)}
+	return &task.LimitError{Reason: reasonAmbiguousSurvivors, Source: j.getSource(candidates[len(candidates)-1].call)}
 }
 
 // durableSet names a bound on the durable calls. Either is a proof if it explains all observations.
@@ -160,6 +165,9 @@ func (j causalJudge) survivesIn(set durableSet, u *update) bool {
 	if set == largestSet || u.isInitial() {
 		return j.canAnySurvive([]*update{u}, initialUpdate)
 	}
+	if u.prefix != nil {
+		return j.holdsForAllParts("smallest", u, 0, func(j causalJudge, part *update) bool { return j.survivesIn(set, part) })
+	}
 	return j.holdsForAll(newCausalKey("follows", u.callIndex), len(j.processes)+1, func(j causalJudge, process int) bool {
 		if process == len(j.processes) {
 			return j.context.HasExecutedAny(u.call.Begin)
@@ -181,13 +189,9 @@ func (j causalJudge) isSmallestSetSufficient() bool {
 
 // hasLiveCandidate reports whether a candidate survives in set, and no call in set supersedes it.
 func (j causalJudge) hasLiveCandidate(o *observation, candidates []*update, set durableSet) bool {
-	numbers := []int{o.index, int(set)}
-	for _, u := range candidates {
-		numbers = append(numbers, u.callIndex)
-	}
-	return j.holdsForAny(newCausalKey("proof", numbers...), len(candidates), func(j causalJudge, index int) bool {
+	return j.holdsForAny(newCandidateKey("proof", candidates, o.index, int(set)), len(candidates), func(j causalJudge, index int) bool {
 		candidate := candidates[index]
-		key := newCausalKey("live", o.index, int(set), candidate.callIndex)
+		key := newCandidateKey("live", candidates[index:index+1], o.index, int(set))
 		return j.holdsForAll(key, len(o.superseders)+1, func(j causalJudge, index int) bool {
 			if index == len(o.superseders) {
 				return j.survivesIn(set, candidate)

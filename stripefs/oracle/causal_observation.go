@@ -14,7 +14,7 @@ import (
 const layoutTable = "oracle.layout"
 
 // observation is one recovered value that a surviving update must explain: the bytes of one segment in one sector, a
-// bound on a size, the occupant of a name, or the absence of an object.
+// whole sector, a bound on a size, the occupant of a name, or the absence of an object.
 type observation struct {
 	index int
 	// damage and path describe the failure if a durable update supersedes all candidates.
@@ -27,8 +27,11 @@ type observation struct {
 	listCandidates func(task.Context) []*update
 	// isCompatible, if not nil, reports whether the value makes an update supersede nothing.
 	isCompatible func(task.Context, *update) bool
-	// file is set if the value is bytes of that file.
-	file *object
+	// file is set if the value is bytes of that file, and sector if it is a whole sector with several ranges.
+	file   *object
+	sector *causalSector
+	// requiresCandidate, if not nil, reports whether the value has no verdict without a started candidate.
+	requiresCandidate func(task.Context) bool
 	// isSelective means that a superseder need not supersede each candidate that happens before it.
 	isSelective bool
 }
@@ -77,20 +80,19 @@ func (h *history) listObservations() (observations []*observation) {
 }
 
 func (h *history) observeBytes(file *object) (observations []*observation) {
-	var sector *causalSector
+	var sectors []*causalSector
 	for index := range file.content.segments {
 		s := &file.content.segments[index]
 		for start := s.start; start < s.end && !s.updates[len(s.updates)-1].isInitial(); start = roundUp(start+1, h.sectorSize) {
-			if sector == nil || sector.ranges[0].start/h.sectorSize != start/h.sectorSize {
-				sector = &causalSector{history: h, file: file}
+			if len(sectors) == 0 || sectors[len(sectors)-1].ranges[0].start/h.sectorSize != start/h.sectorSize {
+				sectors = append(sectors, &causalSector{history: h, file: file})
 			}
-			current, position := sector, len(sector.ranges)
-			sector.ranges = append(sector.ranges, sectorRange{s, start, min(s.end, roundUp(start+1, h.sectorSize))})
-			observations = append(observations, &observation{
-				damage: damageDataLost, path: file.path, updates: s.updates, superseders: s.updates, file: file, supersedes: h.precedesUpdate,
-				listCandidates: func(context task.Context) []*update { return current.listCandidates(context, position) },
-			})
+			last := sectors[len(sectors)-1]
+			last.ranges = append(last.ranges, sectorRange{s, start, min(s.end, roundUp(start+1, h.sectorSize))})
 		}
+	}
+	for _, sector := range sectors {
+		observations = append(observations, sector.observeRanges()...)
 	}
 	return observations
 }

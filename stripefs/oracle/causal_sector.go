@@ -1,24 +1,22 @@
 package oracle
 
 import (
+	"maps"
+	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// causalSector holds the observed ranges of one sector. A sector persists as a whole, so an update that explains one range
-// has also set its other ranges, and so have the updates before it.
+// causalSector holds the observed ranges of one sector. One prefix of its updates must explain them all.
 type causalSector struct {
 	*history
-	file   *object
-	ranges []sectorRange
-	// excludedMatches memoizes listExcludedMatches.
-	excludedMatches sync.Map
+	file     *object
+	ranges   []sectorRange
+	getOrder func() *sectorOrder
+	// contents memoizes explainContent.
+	contents sync.Map
 }
 
 // sectorRange is the part of a segment in one sector.
@@ -45,113 +43,171 @@ func (s *causalSector) listMatches(r sectorRange, recovered []byte) []*update {
 	return r.segment.selectUpdates(s.matches.appendMatches(nil, r.segment, r.start, recovered, len(r.segment.updates)))
 }
 
-// listCandidates returns the matches of the range at position that agree with the other ranges. If none does, the
-// sector itself is torn, and each range is judged alone.
-func (s *causalSector) listCandidates(context task.Context, position int) []*update {
-	r := s.ranges[position]
-	own := s.listMatches(r, s.readRange(context, r.start, r.end))
-	if len(own) < 2 || len(s.ranges) == 1 {
-		return own
+// sectorContent is the result of explainContent. It is immutable.
+type sectorContent struct {
+	// candidates has one update per prefixInterval, and explains the first rangeCount ranges.
+	candidates []*update
+	rangeCount int
+	stepCount  int64
+}
+
+// sectorPrefix makes an update the candidate of a whole sector. Its call is the last of latest.
+type sectorPrefix struct {
+	prefixInterval
+	// latest is the required updates that precede no other.
+	latest []*update
+	key    string
+}
+
+// listParts returns the updates that must survive if u is to explain a value.
+func (u *update) listParts() []*update {
+	if u.prefix != nil {
+		return u.prefix.latest
 	}
-	// The query merges the contents of the sector, on each of which the caller would otherwise branch.
-	excluded, _ := context.Evaluate(newCausalKey("excluded", s.file.index, int(r.start)), func(context task.Context) (string, error) {
-		if recovered := s.readRange(context, s.ranges[0].start, s.ranges[len(s.ranges)-1].end); recovered != nil {
-			result := s.listExcludedMatches(recovered)
-			// The query charges each content once per exploration, whatever this process has memoized before.
-			_, err := context.Evaluate(result.key, func(context task.Context) (string, error) {
-				task.ChargeWork(context, nanosecondsPerUpdate*result.updateCount)
-				return "", nil
-			})
-			return result.byRange[position], err
+	return []*update{u}
+}
+
+func listSectorUpdates(ranges []sectorRange) []*update {
+	isListed := map[*update]bool{}
+	for _, r := range ranges {
+		for _, u := range r.segment.updates {
+			isListed[u] = true
 		}
-		return "", nil
+	}
+	return slices.SortedFunc(maps.Keys(isListed), compareCallIndexes)
+}
+
+// observeRanges returns an observation of each range, and one of the whole sector if it has several.
+func (s *causalSector) observeRanges() (observations []*observation) {
+	for position, r := range s.ranges {
+		listMatches := func(context task.Context) []*update { return s.listMatches(r, s.readRange(context, r.start, r.end)) }
+		observations = append(observations, &observation{
+			damage: damageDataLost, path: s.file.path, updates: r.segment.updates, superseders: r.segment.updates, file: s.file,
+			supersedes: s.precedesUpdate,
+			listCandidates: func(context task.Context) []*update {
+				if matches := listMatches(context); len(matches) < 2 || !s.explainsRange(context, position) {
+					return matches
+				}
+				return nil
+			},
+			// contractPhase accepts single bytes of several calls, which have no observation.
+			requiresCandidate: func(context task.Context) bool {
+				_, hasName := findHandle(context, s.file)
+				return hasName && !s.explainsRange(context, position)
+			},
+		})
+	}
+	if len(s.ranges) == 1 {
+		return observations
+	}
+	s.getOrder = sync.OnceValue(func() *sectorOrder { return s.newSectorOrder(s.ranges) })
+	updates := listSectorUpdates(s.ranges)
+	return append(observations, &observation{
+		damage: damageDataLost, path: s.file.path, updates: updates, superseders: updates, file: s.file, sector: s,
+		supersedes: func(candidate, later *update) bool {
+			return !candidate.prefix.allowed.contains(s.getOrder().findIndex(later))
+		},
+		listCandidates:    func(context task.Context) []*update { return s.readContent(context).candidates },
+		requiresCandidate: func(context task.Context) bool { return s.readContent(context).stepCount > prefixSearchBudget },
 	})
-	if excluded == "" {
-		return own
-	}
-	callIndexes := strings.Fields(excluded)
-	candidates := slices.DeleteFunc(slices.Clone(own), func(u *update) bool { return slices.Contains(callIndexes, strconv.Itoa(u.callIndex)) })
-	if len(candidates) == 0 {
-		return own
-	}
-	return candidates
 }
 
-// nanosecondsPerUpdate is the work of removeSuperseded per update and candidate.
-const nanosecondsPerUpdate = 10
-
-// exclusions is the result of listExcludedMatches for one content of a sector.
-type exclusions struct {
-	// byRange has the callIndex of each match that another range contradicts, separated by spaces.
-	byRange []string
-	// key identifies the sector and its content, and updateCount is the number of updates that the computation has visited.
-	key         string
-	updateCount int64
+// explainsRange reports whether the observation of the whole sector replaces that of the range at position.
+func (s *causalSector) explainsRange(context task.Context, position int) bool {
+	if len(s.ranges) == 1 {
+		return false
+	}
+	isExplained, _ := context.IsAtLeast(s.newKey("ranges"), func(context task.Context) (int64, error) {
+		return int64(s.readContent(context).rangeCount), nil
+	}, int64(position+1))
+	return isExplained
 }
 
-// listExcludedMatches takes the recovered bytes from the first range to the last.
-func (s *causalSector) listExcludedMatches(recovered []byte) *exclusions {
-	if result, isCached := s.excludedMatches.Load(string(recovered)); isCached {
-		return result.(*exclusions)
+func (s *causalSector) newKey(name string) string {
+	return newCausalKey(name, s.file.index, int(s.ranges[0].start))
+}
+
+// nanosecondsPerStep is the work of one step of a prefixSearch.
+const nanosecondsPerStep = 100
+
+// readContent branches only on the contents that need a search. It charges that once per exploration, whatever this process
+// has memoized before.
+func (s *causalSector) readContent(context task.Context) *sectorContent {
+	searched, _ := context.Evaluate(s.newKey("content"), func(context task.Context) (string, error) {
+		recovered := viewString(s.readRange(context, s.ranges[0].start, s.ranges[len(s.ranges)-1].end))
+		stepCount := s.explainContent(recovered).stepCount
+		if stepCount == 0 {
+			return "", nil
+		}
+		task.ChargeWork(context, nanosecondsPerStep*stepCount)
+		return recovered, nil
+	})
+	return s.explainContent(searched)
+}
+
+// explainContent takes the recovered bytes from the first range to the last. The ranges are evaluated separately if that is
+// exact, or if the sector is torn.
+func (s *causalSector) explainContent(recovered string) *sectorContent {
+	if known, isKnown := s.contents.Load(recovered); isKnown {
+		return known.(*sectorContent)
 	}
-	matches, start := make([][]*update, len(s.ranges)), s.ranges[0].start
-	for index, r := range s.ranges {
-		matches[index] = s.listMatches(r, recovered[r.start-start:r.end-start])
+	var matches [][]*update
+	for index := 0; index < len(s.ranges) && recovered != ""; index++ {
+		r, start := s.ranges[index], s.ranges[0].start
+		matches = append(matches, s.listMatches(r, viewBytes(recovered[r.start-start:r.end-start])))
 	}
 	// Zeros at the end of a sector prove nothing: the data of a write can persist without its size.
 	for len(matches) > 0 && slices.ContainsFunc(matches[len(matches)-1], func(u *update) bool { return u.data == nil }) {
 		matches = matches[:len(matches)-1]
 	}
-	result := &exclusions{byRange: make([]string, len(s.ranges)), key: newCausalKey("work", s.file.index, int(start), int(xxh3.Hash(recovered)))}
-	remainingMatches := map[*update][][]*update{}
-	for position, candidates := range matches {
-		if len(candidates) < 2 {
-			continue
-		}
-		for _, candidate := range candidates {
-			if _, isKnown := remainingMatches[candidate]; !isKnown {
-				remainingMatches[candidate] = s.listRemainingMatches(matches, candidate, &result.updateCount)
-			}
-			if remaining := remainingMatches[candidate]; remaining == nil || !slices.Contains(remaining[position], candidate) {
-				result.byRange[position] += " " + strconv.Itoa(candidate.callIndex)
-			}
+	content := &sectorContent{}
+	if len(matches) > 1 && s.hasChoice(matches) {
+		search := s.getOrder().searchPrefixes(matches)
+		if content.stepCount = search.stepCount; search.stepCount <= prefixSearchBudget && len(search.intervals) > 0 {
+			content.candidates, content.rangeCount = search.listCandidates(), len(matches)
 		}
 	}
-	s.excludedMatches.Store(string(recovered), result)
-	return result
+	s.contents.Store(recovered, content)
+	return content
 }
 
-// listRemainingMatches returns the matches that each range keeps after first has reached the sector, or nil if one keeps none.
-// Where one of the remaining matches precedes the others, it has reached the sector too. It adds its work to updateCount.
-func (s *causalSector) listRemainingMatches(matches [][]*update, first *update, updateCount *int64) [][]*update {
-	remaining := slices.Clone(matches)
-	for applied, next := []*update{first}, 0; next < len(applied); next++ {
-		for index := range remaining {
-			*updateCount += int64(len(remaining[index]) + len(s.ranges[index].segment.updates))
-			kept := s.removeSuperseded(remaining[index], s.ranges[index].segment.updates, applied[next])
-			if remaining[index] = kept; len(kept) == 0 {
-				return nil
-			}
-			isUnordered := func(other *update) bool { return !s.precedesUpdate(kept[0], other) }
-			implies := func(other *update) bool { return other == kept[0] || s.precedesUpdate(kept[0], other) }
-			if !slices.ContainsFunc(applied, implies) && !slices.ContainsFunc(kept[1:], isUnordered) {
-				applied = append(applied, kept[0])
-			}
+// hasChoice reports whether some range has several matches, or one that races. Otherwise happens-before decides all orders.
+func (s *causalSector) hasChoice(matches [][]*update) bool {
+	for position, witnesses := range matches {
+		isRacing := func(other *update) bool { return s.areRacing(witnesses[0], other) }
+		if len(witnesses) > 1 || len(witnesses) == 1 && slices.ContainsFunc(s.ranges[position].segment.updates, isRacing) {
+			return true
 		}
 	}
-	return remaining
+	return false
 }
 
-// removeSuperseded returns the candidates that precede none of the updates up to last.
-func (s *causalSector) removeSuperseded(candidates, updates []*update, last *update) []*update {
-	var latest []*update
-	isSuperseded := func(u *update) bool {
-		return slices.ContainsFunc(latest, func(later *update) bool { return s.precedesUpdate(u, later) })
+func (s *prefixSearch) listCandidates() (candidates []*update) {
+	for _, interval := range s.intervals {
+		last := s.updates[interval.required.getLast()]
+		prefix := &sectorPrefix{interval, s.listLatest(interval.required), interval.String()}
+		candidates = append(candidates, &update{call: last.call, callIndex: last.callIndex, prefix: prefix})
 	}
-	for _, u := range slices.Backward(updates) {
-		if (u == last || s.precedesUpdate(u, last)) && !isSuperseded(u) {
-			latest = append(latest, u)
+	slices.SortStableFunc(candidates, compareCallIndexes)
+	return candidates
+}
+
+// findFirstExcluded returns the callIndex of the first update that supersedes one of candidates.
+func (s *causalSector) findFirstExcluded(candidates []*update) int {
+	o, first := s.getOrder(), math.MaxInt
+	for _, u := range candidates {
+		if excluded := o.all.subtract(u.prefix.allowed); !excluded.isEmpty() {
+			first = min(first, o.updates[excluded.getFirst()].callIndex)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(candidates), isSuperseded)
+	return first
+}
+
+// findLastAllowed returns the callIndex of the last update that does not supersede all candidates.
+func (s *causalSector) findLastAllowed(candidates []*update) int {
+	last := 0
+	for _, u := range candidates {
+		last = max(last, u.prefix.allowed.getLast())
+	}
+	return s.getOrder().updates[last].callIndex
 }

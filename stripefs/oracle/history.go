@@ -59,6 +59,9 @@ type update struct {
 	object              *object
 	source, destination *location
 
+	// prefix is set only in a candidate of a causalSector.
+	prefix *sectorPrefix
+
 	// description memoizes describeUpdate.
 	description atomic.Pointer[string]
 }

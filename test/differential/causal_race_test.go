@@ -4,12 +4,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/reference"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // racingCreationScript is seed 77120146 of TestCausalOracleMatchesSurvivorSearch. Rank 1 renames /x before its creation
@@ -98,10 +96,16 @@ func TestCausalOracleRequiresOneOrderPerSector(t *testing.T) {
 			for drawCount := 0; errors.Is(err, errUnusable) && drawCount < maximumDrawCount; drawCount++ {
 				err = drawCase(random, reference.GetModelNames(), shortCallCount).compareCausalOracle(t, random, &coverage{counts: map[string]int{}})
 			}
-			if err != nil && !strings.Contains(err.Error(), causalViolation) {
-				t.Fatal(err)
+			if err != nil {
+				t.Error(err)
 			}
-			testutil.ExpectKnownBug(t, "causal can pass a sector whose ranges need opposite orders of racing calls", err)
 		})
 	}
+}
+
+func TestCausalDataRacesMatchEnumeratedLinearizations(t *testing.T) {
+	runSeeds(t, func(random *rand.Rand, covered *coverage) (*testCase, error) {
+		c := drawDataRace(random)
+		return c, c.compareCausalOracle(t, random, covered)
+	})
 }
