@@ -48,6 +48,7 @@ func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.S
 	}
 	return task.Scenario{
 		Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, StartsOnEmptyDisks: startsOnEmptyDisks, IgnoresFiles: true,
+		KillsServers: true,
 	}
 }
 

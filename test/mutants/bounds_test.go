@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/test/mutants/overlay"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // equalFilesSource takes a last statement.
@@ -191,9 +190,8 @@ func TestLibraryThatMisdeclaresOneKeepFails(t *testing.T) {
 func TestBugOfOneCrashIsNotShownAsASecondCrash(t *testing.T) {
 	path := writeWorkload(t, "def run(io, rank):\n    io.write(io.create('/file'), 0, 'data')\n")
 	targetPath := buildEditedTarget(t, newEdit(storageFile, "syncChunk", "!state.isDirty", "true"))
-	var violation error
-	if found := runCheck(t, exitFailed, "--target", targetPath, path)[0].Findings[0]; strings.HasPrefix(found.Title, "second crash") {
-		violation = fmt.Errorf("the title is %q", found.Title)
+	found := runCheck(t, exitFailed, "--target", targetPath, path)[0].Findings[0]
+	if !strings.HasPrefix(found.Title, "durable data lost") || !found.Crash.Restart.IsOnlyCrash {
+		t.Errorf("the finding is %q with %+v, expected a loss after one crash", found.Title, found.Crash.Restart)
 	}
-	testutil.ExpectKnownBug(t, "a bug that a scenario reaches before a workload shows as one of a second crash", violation)
 }

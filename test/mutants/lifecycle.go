@@ -10,6 +10,8 @@ const (
 	lifecycleFiles, lifecycleSteps = "lifecycle/files.star", "lifecycle/steps.star"
 	// afterRestart and duringRecovery start the titles of second crashes.
 	afterRestart, duringRecovery = "second crash after a restart: ", "second crash during recovery or start-up: "
+	// afterIdleStop starts the title of one crash of restarted servers.
+	afterIdleStop = "after a restart: "
 )
 
 // lifecycleMutants pass the first read after recovery, or are bugs in the code that runs after a crash.
@@ -28,7 +30,7 @@ var lifecycleMutants = append([]Mutant{
 	{
 		Name: "epoch-not-synced", Description: "a restarted metadata server advances its epoch without a sync",
 		Edits: newEdit("stripefs/metadata.go", "reserveEpoch", `s.disk.Fsync(formatPath)`, `error(nil)`), Model: "unordered",
-		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterRestart + `new file damaged if .* before setxattr in reserveEpoch`,
+		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: afterIdleStop + `new file damaged if .* before setxattr in reserveEpoch`,
 	},
 	{
 		Name: "chunk-existence-cached", Description: "a storage server knows only the chunks that it has created since it started",
@@ -40,7 +42,7 @@ var lifecycleMutants = append([]Mutant{
 		Name: "peak-size-not-loaded", Description: "after a restart, fsync skips the chunks of a file whose size has not changed",
 		Edits:    newEdit("stripefs/metadata_inode.go", "handleInodeRequest", `state.peakSize = max(state.peakSize, out.Size)`, ``),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
-		Title: afterRestart + `durable data lost if write in writeChunk is lost after fsync returned`,
+		Title: afterIdleStop + `durable data lost if write in writeChunk is lost after fsync returned`,
 	},
 	{
 		Name: "start-rejects-used-disk", Description: "a storage server refuses the directory that its first start has made",
@@ -90,7 +92,7 @@ var lifecycleMutants = append([]Mutant{
 		Name: "recovery-resets-synced-length", Description: "a second recovery trims every chunk to the length that the first has reset",
 		Edits: newEdit(recoveryFile, "trimStaleData", `local.Trim(path, length)`,
 			`errors.Join(local.Trim(path, length), local.SetAttribute(path, syncedLengthAttribute, "0"))`), Model: "ext4-writeback",
-		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: duringRecovery + `durable data lost after setxattr in trimStaleData.*`,
+		Workload: lifecycleFiles, Expected: FilesystemFinding, Title: `during recovery or start-up: durable data lost after setxattr in trimStaleData.*`,
 	},
 	{
 		Name: "recovery-fast-path", Description: "recovery skips its repairs if no intent exists",
@@ -103,7 +105,7 @@ var lifecycleMutants = append([]Mutant{
 		Name: "sync-all-skips-storage", Description: "SyncAll reaches only the metadata servers",
 		Edits:    newEdit("stripefs/client_names.go", "SyncAll", `ServerCount`, `MetadataServerCount`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
-		Title: afterRestart + `durable data lost if \w+ in \w+Chunk is lost after sync_all returned`,
+		Title: `durable data lost if \w+ in \w+Chunk is lost after sync_all returned`,
 	},
 	{
 		Name: "short-stripe-ends-read", Description: "a read of several stripes stops at the first short chunk",

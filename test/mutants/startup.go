@@ -38,7 +38,7 @@ var startupMutants = []Mutant{
 		Name: "recovery-trusts-its-flag", Description: "recovery does nothing if a power loss has undone the reset of its flag",
 		Edits: newEdit(restartFile, "checkDisks", `hasNewDisk :=`,
 			`if flag, _ := readNumber(disks[len(disks)-1], formatPath, recoveredAttribute); flag != 0 { return false, nil }; hasNewDisk :=`),
-		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterRestart + `unreadable name if .* in syncUnlessRecovered`,
+		Workload: startupWorkload, Expected: FilesystemFinding, Title: afterIdleStop + `unreadable name if .* in syncUnlessRecovered`,
 	},
 	{
 		Name: "inherited-length-not-raised", Description: "fsync skips the synced length of a chunk that a killed server has extended",

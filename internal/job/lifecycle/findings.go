@@ -89,12 +89,69 @@ func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioVie
 // shrinkingCost is the Runner.explorationCost after which shrinkFirstCrash makes no further attempt.
 const shrinkingCost = 200_000
 
-// shrinkFirstCrash replaces the power loss of each server in the first crash by a kill, if a second crash still fails.
+// listIdleStops returns the cuts before and after the whole workload, without a loss.
+func listIdleStops(graph *persistence.Graph) []persistence.Set {
+	return []persistence.Set{graph.NewSet(), buildFinalCrashes(graph)[0]}
+}
+
+// hasOneCrash reports whether the first crash only stops idle servers, and leaves nothing that the second can lose.
+func (s *secondTrace) hasOneCrash() bool {
+	graph := s.runner.graph
+	return !s.scenario.IsScriptRestart && !s.scenario.KillsServers &&
+		slices.ContainsFunc(listIdleStops(graph), func(stop persistence.Set) bool { return slices.Equal(stop, s.firstCrash) }) &&
+		!slices.Contains(findVolatileServers(graph, s.firstCrash, s.recovery), true)
+}
+
+// getTitlePrefix returns what must precede the crash of found, a finding of second.
+func (s *search) getTitlePrefix(second *secondTrace, found report.Finding) string {
+	stage := "after a restart: "
+	if cut := found.Crash.Cut; cut[len(cut)-1] <= second.graph.Order.GetPosition(second.startedEvent) {
+		stage = "during recovery or start-up: "
+	}
+	if second.scenario.StartsOnEmptyDisks {
+		return ""
+	}
+	if !second.hasOneCrash() {
+		return "second crash " + stage
+	}
+	// The restart is no part of the cause if the scenario also fails as the first use of the system.
+	firstUse := *second.scenario.Scenario
+	firstUse.StartsOnEmptyDisks = true
+	isSame := func(other explain.Category) bool { return other.Finding != nil && other.Finding.Title == found.Title }
+	if _, categories := s.exploreRestart(s.graph.NewSet(), s.selectRanks(&firstUse, nil)); slices.ContainsFunc(categories, isSame) {
+		return ""
+	}
+	return stage
+}
+
+// exploreRestart returns the failures of the second crashes of scenario after crash, or none if it cannot be recorded.
+func (s *search) exploreRestart(crash persistence.Set, scenario *scenarioView) (second *secondTrace, categories []explain.Category) {
+	if second, _ = s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario); second != nil && second.buildGraph() == nil {
+		categories, _, _ = second.findFailures(s.runBudget)
+	}
+	return second, categories
+}
+
+// shrinkFirstCrash replaces the first crash by a stop of idle servers, or else the power loss of each server by a kill, if a second
+// crash still fails.
 func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*secondTrace, report.Finding) {
 	// A lower layer has one finding, whose ID may change with the first crash.
 	isSame := func(other explain.Category) bool {
 		return other.Finding != nil && other.Finding.Layer == found.Layer &&
 			(!second.scenario.IsScriptRestart || other.Finding.ID == found.ID)
+	}
+	replaceCrash := func(crash persistence.Set) bool {
+		other, categories := s.exploreRestart(crash, second.scenario)
+		index := slices.IndexFunc(categories, isSame)
+		if index >= 0 {
+			second, found = other, *categories[index].Finding
+		}
+		return index >= 0
+	}
+	if !second.scenario.IsScriptRestart && slices.ContainsFunc(listIdleStops(s.graph), func(stop persistence.Set) bool {
+		return s.table.Evaluate(s.passing, stop) && (slices.Equal(stop, second.firstCrash) || replaceCrash(stop))
+	}) {
+		return second, found
 	}
 	// Each attempt explores a second trace, so the first tries all servers at once.
 	costLimit := s.explorationCost + shrinkingCost
@@ -107,15 +164,8 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 				return server == trace.None || s.graph.Trace.Events[lost.Event].Process == server
 			},
 		)
-		set, err := s.graph.DecodeCrash(crash)
-		if len(crash.Lost) == lostCount || err != nil {
-			continue
-		}
-		if other, _ := s.recordRestart(set, s.builder.Build(set).GetDisks(), second.scenario); other != nil && other.buildGraph() == nil {
-			categories, _, _ := other.findFailures(s.runBudget)
-			if index := slices.IndexFunc(categories, isSame); index >= 0 {
-				second, found = other, *categories[index].Finding
-			}
+		if set, err := s.graph.DecodeCrash(crash); len(crash.Lost) < lostCount && err == nil {
+			replaceCrash(set)
 		}
 	}
 	return second, found
@@ -167,14 +217,9 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	crash := s.graph.EncodeCrash(second.firstCrash)
 	crash.Restart = &report.Restart{
 		Scenario: second.scenario.Name, Ranks: second.scenario.ranks, Crash: found.Crash, TraceDigest: second.getDigest(),
+		IsOnlyCrash: second.hasOneCrash(),
 	}
-	stage := "after a restart"
-	if operator := len(found.Crash.Cut) - 1; found.Crash.Cut[operator] <= second.graph.Order.GetPosition(second.startedEvent) {
-		stage = "during recovery or start-up"
-	}
-	if found.Crash = &crash; !second.scenario.StartsOnEmptyDisks {
-		found.Title = "second crash " + stage + ": " + found.Title
-	}
+	found.Title, found.Crash = s.getTitlePrefix(second, found)+found.Title, &crash
 	for index := range found.Orderings {
 		// Event indexes refer to the first trace.
 		found.Orderings[index].First.Event, found.Orderings[index].Second.Event = trace.None, trace.None

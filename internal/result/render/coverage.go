@@ -60,13 +60,17 @@ func describeRestart(restart *report.Restart) string {
 	if restart.Scenario != "" {
 		text += " and the scenario " + strconv.Quote(restart.Scenario)
 	}
+	crash := " as the second crash"
+	if restart.IsOnlyCrash {
+		text, crash = "a stop of the idle servers, "+text, " as the only crash"
+	}
 	switch {
 	case restart.Crash == nil:
 		return text + ", with no second crash"
 	case len(restart.Crash.Lost) == 0:
-		return text + ", with a process kill as the second crash"
+		return text + ", with a process kill" + crash
 	}
-	return text + ", with a power loss as the second crash"
+	return text + ", with a power loss" + crash
 }
 
 // describeLossLevel returns the crashes that a search has covered if it is complete up to level lost operations.

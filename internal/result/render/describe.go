@@ -261,6 +261,8 @@ func describeWitnessCrashes(finding report.Finding) string {
 	switch {
 	case len(finding.CrashedServers) == 0 || first == nil || first.Restart == nil || first.Restart.Crash == nil || len(first.Restart.Crash.Lost) == 0:
 		return text
+	case first.Restart.IsOnlyCrash:
+		return text
 	case len(first.Lost) == 0:
 		return "a process kill, and in the second crash " + text
 	}

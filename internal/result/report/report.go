@@ -142,6 +142,8 @@ type Restart struct {
 	Ranks []int `json:"ranks,omitempty"`
 	// Crash is a crash of the second trace, or nil if the scenario fails without one.
 	Crash *Crash `json:"crash,omitempty"`
+	// IsOnlyCrash means that the first crash, which precedes the scenario, only stops idle servers.
+	IsOnlyCrash bool `json:"is_only_crash,omitempty"`
 	// TraceDigest identifies the second trace if Crash is set. Another build may record another one.
 	TraceDigest string `json:"trace_digest,omitempty"`
 	// SkippedSources, unless empty, replaces the scenario. The check must continue past its failures at these lines.
