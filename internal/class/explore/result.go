@@ -86,8 +86,7 @@ type ExportedResult struct {
 	Parts []Part
 	// HasDependentRanks voids the results of all groups of Options.Ranks.
 	HasDependentRanks bool
-	// Work is Result.Work, or 0 from a target of an earlier release.
-	Work Work `cbor:",omitempty"`
+	Work              Work
 }
 
 // ExportedLeaf is what a task returns in one class. Exactly one of Failure and Limit is set.

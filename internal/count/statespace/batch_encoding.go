@@ -186,9 +186,7 @@ func (p *problem) newRecord() any {
 // buildProblem returns a problem whose modules have no parts. It can be counted, but not listed.
 func (r *problemRecord) buildProblem() *problem {
 	p := &problem{modules: make([]*module, len(r.Modules)), predecessors: adjacency{r.Ends, r.Targets}, roots: r.Roots}
-	// A record of an earlier release has no processes, so its events only carry order.
-	p.processes = slices.Repeat([]int32{noProcess}, len(r.Modules))
-	copy(p.processes, r.Processes)
+	p.processes = r.Processes
 	for vertex, m := range r.Modules {
 		if m == nil {
 			continue

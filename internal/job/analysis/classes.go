@@ -117,13 +117,9 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 	var precount tally.Precount
 	coverage := new(big.Rat)
 	for _, hash := range u.blobs {
-		encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
-		if err != nil {
-			return job.Result{}, err
-		}
 		var output shardResult
-		if err := codec.Unmarshal(encoded, &output); err != nil {
-			return job.Result{}, fmt.Errorf("decode the shard in blob %s: %w", hash, err)
+		if err := u.decodeBlob(hash, &output); err != nil {
+			return job.Result{}, err
 		}
 		if output.Precount != nil {
 			precount = *output.Precount

@@ -24,8 +24,6 @@ const (
 	explorationArtifact = "exploration"
 	// continuationHeader precedes the encoding of a list of storedExploration, in an artifact and in Spec.Continuation.
 	continuationHeader = "crashcut-continuation 2\n"
-	// In version 1 no origin has a task, so the whole program runs again on its class.
-	version1ContinuationHeader = "crashcut-continuation 1\n"
 )
 
 // storedExploration is the classes of one execution.
@@ -49,9 +47,6 @@ func encodeContinuation(explorations []storedExploration) []byte {
 
 func decodeContinuation(data []byte) (explorations []storedExploration, err error) {
 	encoded, hasHeader := bytes.CutPrefix(data, []byte(continuationHeader))
-	if !hasHeader {
-		encoded, hasHeader = bytes.CutPrefix(data, []byte(version1ContinuationHeader))
-	}
 	if !hasHeader {
 		return nil, fmt.Errorf("the stored exploration starts with %.24q, expected %q", data, continuationHeader)
 	}

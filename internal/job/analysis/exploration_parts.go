@@ -1,17 +1,13 @@
 package analysis
 
 import (
-	"fmt"
-
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
 )
 
-const (
-	// partsKind explores one element of the list of explore.Part in its blob.
-	partsKind job.Kind[partArguments] = "explore"
-)
+// partsKind explores one element of the list of explore.Part in its blob.
+const partsKind job.Kind[partArguments] = "explore"
 
 type partArguments struct {
 	Index int
@@ -35,26 +31,13 @@ func (u *classUnit) scheduleParts(explored shardResult, auditShard shard) (job.R
 	return result, err
 }
 
-func (u *classUnit) readPlan(plan any) error {
-	data, err := job.ReadBlob(u.ctx, u.environment, u.blobs[0])
-	if err != nil {
-		return err
-	}
-	if err := codec.Unmarshal(data, plan); err != nil {
-		return fmt.Errorf("decode the plan in blob %s: %w", u.blobs[0], err)
-	}
-	return nil
-}
-
 func (u *classUnit) executeParts(arguments partArguments) (job.Result, error) {
 	var parts []explore.Part
-	if err := u.readPlan(&parts); err != nil {
+	if err := u.decodeBlob(u.blobs[0], &parts); err != nil {
 		return job.Result{}, err
 	}
 	u.hasReplaysUnit = true // A continuation has the samples of the earlier job instead.
-	part := &parts[arguments.Index]
-	// A target of an earlier release ignores Part, and explores the whole trace with RunBudget.
-	explored, err := u.exploreWithOptions(arguments.Audit, explore.Options{Part: part, RunBudget: part.RunBudget})
+	explored, err := u.exploreWithOptions(arguments.Audit, explore.Options{Part: &parts[arguments.Index]})
 	if err != nil {
 		return job.Result{}, err
 	}

@@ -26,7 +26,6 @@ func (u *fixUnit) diagnoseRestart(found report.Finding, hash digest.Hash, insert
 	if err != nil {
 		return repair.Defect{}, err
 	}
-	// A target of an earlier release rejects the request. The defect then has no requirements.
 	var listed protocol.RestartCalls
 	result, err := executeClassUnit(u.ctx, spec, job.Unit{}, environment, func(c *classUnit) (job.Result, error) {
 		crash, err := c.graph.DecodeCrash(*found.Crash)

@@ -31,11 +31,9 @@ const (
 const slowRecordingSize = 24_000
 
 // hasSlowRecording reports whether a trial of the workload of recorded should select its further executions in another unit.
-// The target of an older trace may be unable to.
 func hasSlowRecording(recorded *trace.Trace) bool {
 	return (recorded.Execution.IsDeferred() || len(recorded.Events)+countWrittenBytes(recorded)/trace.PageSize >= slowRecordingSize) &&
-		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1 &&
-		!recorded.IsVersion1 && !recorded.IsVersion2
+		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1
 }
 
 func newTrialSubtree(request repair.Request) job.Subtree {
@@ -64,7 +62,7 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	hash, err := u.recordScript(request)
 	if isTargetError(err) {
 		result.Error = err.Error()
-		// A target of an earlier release, or one without an in-process recorder, rejects the unchanged script too.
+		// A target without an in-process recorder rejects the unchanged script too.
 		if _, err = u.recordScript(repair.Request{HasOneExecution: true}); isTargetError(err) {
 			result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes})
 			return result, nil

@@ -86,8 +86,6 @@ func executeSelectionUnit(
 		return result, err
 	case len(selected.Progress)+len(selected.Outcomes) > 0:
 		return arguments.scheduleParts(ctx, environment, selected)
-	case selected.ExecutionCount == 0:
-		return job.Result{Error: "the target divides its search of schedules as an earlier release did; build it with this one"}, nil
 	}
 	result.Summary.AddCoverage(finding.ListScheduleCoverage(selected.FirstExecution)...)
 	result.Summary.DeferredError = selected.FirstError // Its recording on server processes normally reports it.

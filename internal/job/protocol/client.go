@@ -88,9 +88,6 @@ func (c *Client) JudgeImages(states []persistence.Set) ([]explore.Outcome, error
 
 // GetCoverage returns what the tasks have added in all calls of JudgeImages.
 func (c *Client) GetCoverage() ([]task.Coverage, error) {
-	if c.Version == version2 {
-		return nil, nil
-	}
 	return callMethod[[]task.Coverage](c, "GetCoverage", true)
 }
 
@@ -106,11 +103,8 @@ func (c *Client) Replay(request ReplayRequest) (ReplayResult, error) {
 	})
 }
 
-// SearchLifecycle restarts the system after representative crashes, uses it and crashes it again. A target of version 2 cannot.
+// SearchLifecycle restarts the system after representative crashes, uses it and crashes it again.
 func (c *Client) SearchLifecycle(request LifecycleRequest) (LifecycleResult, error) {
-	if c.Version == version2 {
-		return LifecycleResult{}, nil
-	}
 	return callMethod[LifecycleResult](c, "SearchLifecycle", request)
 }
 
