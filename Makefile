@@ -40,8 +40,17 @@ test-staged:
 test-delays:
 	$(TEST) -v ./test/fault -run DocumentedDelays -delays
 
+# The packages that start goroutines. The end-to-end tests run programs without the detector, so the demo and a check run with it.
+CONCURRENT_PACKAGES = $(sort $(dir $(shell grep -rlE '^\s*go |\.Go\b' --include='*.go' --exclude='*_test.go' ./internal ./sdk ./stripefs ./checkpoint)))
+
+race: export GORACE = log_path=$(CURDIR)/bin/race/report
 race:
-	$(TEST) -race -short $(PACKAGES)
+	rm -rf bin/race
+	$(GO) build -race -o bin/race/ ./cmd/...
+	examples/demo.sh bin/race
+	bin/race/crashcut check --quiet examples/restart_fixed.star examples/checkpoint.star
+	GORACE= $(TEST) -race -short $(CONCURRENT_PACKAGES) ./internal/cluster/... ./cmd/stripefs
+	! grep -s . bin/race/report.*
 
 lint:
 	$(GO) vet ./...
