@@ -36,9 +36,19 @@ The added rules come from the contract graph, so one can concern a loss that no 
 - The loss of a sector's tail needs no persisted node, which gave the rule `start atomic with write`. It now counts as an effect of the truncate.
 - 16 ranks that each replay 2 MB in `restart` exceeded the solver's budget, and got `none`.
 
-Iterating the assumptions does not reveal a cause inside the window of another (`TestCauseInsideTheWindowOfAnotherIsFound`). The rule
-`start atomic with create /log` removes every crash of the window, so the job does pass under it. Finding the inner cause needs a state that no crash
-has: the log without the calls that precede it. That was not built.
+## A cause inside the interval of another
+`start atomic with create /log` removes every crash before the log, also those in which the check would fail for a listing that
+precedes it. So the rule that was accepted for a script also accepted a version with that second mistake.
+
+| option | result |
+|---|---|
+| Keep the leaves of different files apart, in the explanation and in the confirmation | Built and removed. The lazy evaluator gives `a or b` one leaf, which the order reduces to "no log". It also changed the findings or witnesses of 5 of 109 scripts. |
+| Run the check on a state that no crash has: the log without the calls before it | Not built. It reports a finding for every correct commit marker, see below. |
+| Make the assumptions transitively closed: name each change that the graph forces inside the interval | Chosen. It adds no edge that the rule did not imply. 17 of 109 scripts get further rules, and none another finding. |
+
+The inner cause cannot be a finding. `not exists(marker) or not holds(data)` has the shape of that check, and fails in the same crashes as
+`not exists(marker)`. The data is a second mistake if the fix creates the marker in the setup, and none if the fix lets the check accept
+a missing marker. No crash tells the two apart, so no witness can show it. It becomes a finding once a fix makes it one.
 
 ## What failed
 - Edges alone accepted a `restart` that destroys another file after the same crash. Such rules now name the damaged files.

@@ -12,6 +12,7 @@ func TestFilesOfACheckThatNamesNone(t *testing.T) {
 	expected := map[string]string{
 		"copy_in_restart": "/log /my state", "early_marker": "/a /b", "ignored_log": "/a /b",
 		"one_unsynced_rank": "/p.1", "overlapping_rewrites": "/a /b",
+		"optional_file": "/step-1.nc", "either_copy": "/copy.a /copy.b /index",
 	}
 	directory := testutil.RequireValue(filepath.Abs("testdata/damaged_files"))(t)
 	for _, engine := range []string{"classes", "explicit"} {

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // flagScript fails at one line for CONDITION, and for a listing that needs ranks 1, 3 and 5 to run ahead.
@@ -65,11 +61,40 @@ def check(io):
 	}
 }
 
-func TestCauseInsideTheWindowOfAnotherIsFound(t *testing.T) {
-	titles := listFindingTitles(t, formatFlagScript("create_flag", "create_log", `not io.exists("/log")`))
-	var violation error
-	if !slices.ContainsFunc(titles, func(title string) bool { return strings.Contains(title, "/flags/") }) {
-		violation = errors.New("the listing of /flags has no finding")
+// In each pair, both scripts fail in the same interval, and only the second has a further mistake inside it.
+func TestAcceptanceCoversNoCauseInsideItsInterval(t *testing.T) {
+	const rewriteScript = `def setup(io):
+    for path in ["/stamp", "/model"]:
+        io.write(io.create(path), 0, "data")
+def rewrite_model(io):
+    file = io.create("/model")
+    io.write(file, 0, "data")
+    io.fsync(file)
+def run(io, rank):
+    stamp = io.create("/stamp")
+    io.fsync(stamp)
+    pass
+    io.write(stamp, 0, "data")
+def check(io):
+    for path in ["/stamp", "/model"]:
+        if not io.holds(path, 0, "data"):
+            fail("a file is incomplete")
+`
+	flags := formatFlagScript("create_flag", "create_log", `not io.exists("/log")`)
+	for name, test := range map[string]struct{ accepted, regressed, expectedRule string }{
+		"start": {strings.Replace(flags, `io.create("/flags/%d" % rank)`, "pass", 1), flags, "start atomic with create /flags/{0..6}"},
+		"rewrite": {
+			rewriteScript, strings.Replace(rewriteScript, "pass", "rewrite_model(io)", 1), "create /stamp atomic with write /model",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.writeFile("a.star", test.accepted)
+			w.writeRisks("a.star")
+			arguments := []string{"check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt"}
+			w.runCommand(0, arguments...)
+			w.writeFile("a.star", test.regressed)
+			w.requireText(w.runCommand(1, arguments...).stdout, "Not accepted", test.expectedRule)
+		})
 	}
-	testutil.ExpectKnownBug(t, "a cause whose crashes all fail at its line for another cause has no finding", violation)
 }

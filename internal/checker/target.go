@@ -14,19 +14,32 @@ const FilesName = "files"
 func ReplayOnTarget(
 	client *protocol.Client, g *persistence.Graph, sectors *fileview.SectorTable, request protocol.ReplayRequest,
 ) (verdict protocol.ReplayResult, files *image.Image, err error) {
-	hasPassed := func(verdict protocol.ReplayResult) bool { return len(verdict.Failures)+len(verdict.Limits) == 0 }
 	if verdict, err = client.Replay(request); err != nil || !hasPassed(verdict) || request.Restart != nil || !g.Trace.HasCheckerProgram() {
 		return verdict, nil, err
 	}
-	recovered, err := client.ReadFiles(request.Set)
-	if err != nil || !hasPassed(recovered.Verdict) {
-		return recovered.Verdict, nil, err
+	recovered, readVerdict, err := ReadFiles(client, sectors, request.Set)
+	if err != nil || !hasPassed(readVerdict) {
+		return readVerdict, nil, err
 	}
-	if err = sectors.ExpandFiles(recovered.Files, recovered.SectorNumbers); err == nil {
-		files, err = image.NewFromFiles(recovered.Files, int64(g.Trace.Servers[0].SectorSize))
-	}
+	files, err = image.NewFromFiles(recovered, int64(g.Trace.Servers[0].SectorSize))
 	if err != nil {
 		return verdict, nil, &protocol.TargetError{Message: err.Error()}
 	}
 	return verdict, files, nil
+}
+
+func hasPassed(verdict protocol.ReplayResult) bool { return len(verdict.Failures)+len(verdict.Limits) == 0 }
+
+// ReadFiles returns the files that the target recovers from pair, or else the verdict that prevents it.
+func ReadFiles(
+	client *protocol.Client, sectors *fileview.SectorTable, pair persistence.Set,
+) ([]image.File, protocol.ReplayResult, error) {
+	recovered, err := client.ReadFiles(pair)
+	if err != nil || !hasPassed(recovered.Verdict) {
+		return nil, recovered.Verdict, err
+	}
+	if err := sectors.ExpandFiles(recovered.Files, recovered.SectorNumbers); err != nil {
+		return nil, recovered.Verdict, &protocol.TargetError{Message: err.Error()}
+	}
+	return recovered.Files, recovered.Verdict, nil
 }

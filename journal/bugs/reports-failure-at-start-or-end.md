@@ -5,6 +5,5 @@
   The same held beside a failure that no later call repairs, and for a second cause that needs a dictated schedule.
 - **Cause:** such a cause names one call. The explanation then stopped searching the rest of the class, and the selection dropped the line as a suspect.
 - **Fix:** both go on with the crashes outside that interval: those that have the missing call, or that precede the harmful one.
-- **Open:** a cause whose crashes all fail at that line for a known one has no finding until that is fixed. No recorded state shows it alone, so it has no witness
-  that would still fail without the first. `TestCauseInsideTheWindowOfAnotherIsFound` is expected to fail.
+- **Later:** ../ordering-assumptions.md covers a cause whose crashes all fail at that line for a known one.
 - **Test:** `TestFailureAtTheStartOrEndHidesNoOtherCause` in `cmd/crashcut`.

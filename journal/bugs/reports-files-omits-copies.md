@@ -5,5 +5,4 @@
 - **Cause:** a copy counted only if it had all the numbers of a damaged source.
 - **Fix:** if the witness's assertion fails on a file that its image shows as damaged, `Files` has each file on which that assertion fails in any state.
 - **What failed:** matching the numbers in the names of copies and sources. Every variant listed intact copies, or omitted some if a step had the number of a rank.
-- **Open:** `commands/files-lists-optional`. Listing a pending file only if the check has read it last fixes that case, but omits one of two required files in `early_marker`.
 - **Tests:** `TestFilesListsTheCopiesOnWhichTheAssertionFails`, and case `commands/07-files-omits-copies-of-a-step`.

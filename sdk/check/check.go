@@ -121,6 +121,7 @@ func (c *Check) GetPhases() []task.Phase {
 	return []task.Phase{{
 		Name: phaseName, Layer: task.Application, IsIndependent: true, Keys: keys, Run: c.runTask, Validate: c.usage.validateUsage,
 		RunReference: c.runReference, FallbackPrefix: interpretedPrefix, ExportTask: c.exportTask, ImportTask: c.importTask,
+		HashFiles: c.hashFiles, CheckMixedFiles: c.checkMixedFiles,
 	}}
 }
 

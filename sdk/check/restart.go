@@ -56,6 +56,9 @@ func getRestartOutcome(context task.Context) restartOutcome {
 
 // newView returns the file system as restart has left it.
 func (c *Check) newView(context task.Context) fsview.View {
+	if mixed, isMixed := context.(mixedContext); isMixed {
+		return fsview.View{Context: mixed.Context, FileSystem: mixed.files}
+	}
 	view := fsview.View{Context: context, FileSystem: c.fileSystem}
 	if overlay := getRestartOutcome(context).overlay; overlay != nil {
 		return overlay.WrapView(view)
@@ -87,7 +90,7 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	}
 	return append([]task.Phase{{
 		Name: restartPhaseName, Layer: task.Application, AllowsWrites: true, IsPrerequisite: true, Keys: []string{""}, Run: runRestart,
-		Validate: c.usage.validateUsage, HashFiles: c.hashFiles,
+		Validate: c.usage.validateUsage,
 	}}, phases...)
 }
 

@@ -72,8 +72,10 @@ type Phase struct {
 	// show that the phase is misused, such as a check that cannot fail. A job ends with the error if it
 	// remains after all tasks have run.
 	Validate func() error
-	// HashFiles, if set in an oracle phase with AllowsWrites, returns a digest of each file of the application by its path.
-	HashFiles func(context Context) (map[string]string, error)
+	// HashFiles, if set in the phase of an application's check, returns a digest of each of its files by path.
+	// CheckMixedFiles then reports whether the check fails on the files of base, with those of other at paths.
+	HashFiles       func(context Context) (map[string]string, error)
+	CheckMixedFiles func(base, other Context, paths []string) (fails bool)
 }
 
 // Program is what runs on a crashed image. The first recovery task that does not return nil ends

@@ -40,7 +40,6 @@ func (e *explainer) buildFinding(c *cause) *report.Finding {
 		if x.failure.Layer == task.Application {
 			original := x.Cause
 			x.Cause = finding.RefineCause(e.graph, x.failure, x.Example)
-			x.Missing = finding.ListMissingNodes(e.graph, x.Example, func(set persistence.Set) bool { return e.table.Evaluate(fails, set) })
 			if original.First == x.Cause.First && original.Second != x.Cause.Second { // The finding covers both overlapping updates.
 				x.Missing = append(x.Missing, original.Second)
 			}

@@ -72,9 +72,10 @@ func (u *classUnit) replaySamples(pairs []persistence.Set) ([]sample, error) {
 	return samples, nil
 }
 
-func (u *classUnit) replayOnDisk(witness persistence.Set, restart *report.Restart, references ...report.Crash) (protocol.ReplayResult, error) {
+func (u *classUnit) replayOnDisk(request protocol.ReplayRequest) (protocol.ReplayResult, error) {
 	return protocol.ReplayInScratch(u.environment.GetScratchDirectory(), func(directory string) (protocol.ReplayResult, error) {
-		return u.replayImage(protocol.ReplayRequest{Set: witness, Directory: directory, Restart: restart, References: references})
+		request.Directory = directory
+		return u.replayImage(request)
 	})
 }
 
@@ -204,7 +205,9 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 			u.summary.Findings = append(u.summary.Findings, confirmed)
 			continue
 		}
-		verdict, err := u.replayOnDisk(category.Witness, confirmed.Crash.Restart, category.Finding.Comparison.GetReferences()...)
+		verdict, err := u.replayOnDisk(protocol.ReplayRequest{
+			Set: category.Witness, Restart: confirmed.Crash.Restart, References: category.Finding.Comparison.GetReferences(),
+		})
 		if err != nil {
 			return err
 		}

@@ -308,7 +308,7 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 	samples, err := c.replaySamples(pairs[1:])
 	if err == nil { // One sample runs the checker as a user does, without the observer.
 		samples = slices.Insert(samples, 0, sample{Pair: pairs[0]})
-		samples[0].Verdict, err = c.replayOnDisk(pairs[0], nil)
+		samples[0].Verdict, err = c.replayOnDisk(protocol.ReplayRequest{Set: pairs[0]})
 	}
 	var result job.Result
 	if err == nil {
@@ -351,7 +351,7 @@ func (c *checkerUnit) judgeClass(request protocol.ReplayRequest) (result protoco
 func (c *checkerUnit) replayOnce(
 	request protocol.ReplayRequest, isClass bool, replay func(protocol.ReplayRequest) (protocol.ReplayResult, error),
 ) (result protocol.ReplayResult, err error) {
-	key := digest.HashBytes(codec.MustMarshal([]any{request.Set, request.Restart, request.Directory != "", isClass}))
+	key := digest.HashBytes(codec.MustMarshal([]any{request.Set, request.Restart, request.References, request.Directory != "", isClass}))
 	if known, isKnown := c.Replays[key]; isKnown {
 		return known, nil
 	}
@@ -381,7 +381,11 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 	if request.Directory != "" {
 		c.summary.Statistics.ReplayCount++
 		reference := checker.Reference{Graph: c.graph, BuildFiles: c.source.Build}
-		return checker.ReplayImage(c.ctx, c.environment, reference, request.Set, files, filepath.Join(request.Directory, checker.FilesName))
+		directory := filepath.Join(request.Directory, checker.FilesName)
+		if result, err = checker.ReplayImage(c.ctx, c.environment, reference, request.Set, files, directory); err == nil {
+			result.DamagedFiles, err = c.listDamagedFiles(request)
+		}
+		return result, err
 	}
 	failure, err := c.runner.CheckImage(c.ctx, request.Set, files)
 	if failure != nil {

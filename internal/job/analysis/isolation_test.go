@@ -93,7 +93,7 @@ func TestWitnessesAndErrorsAreConfirmedInNewProcesses(t *testing.T) {
 	runner, newSpec := newPooledRunner(t, func(ctx context.Context, spec job.Spec, unit job.Unit, e job.Environment) (job.Result, error) {
 		return executeClassUnit(ctx, spec, unit, e, func(u *classUnit) (result job.Result, err error) {
 			if _, err = u.replaySamples([]persistence.Set{u.graph.NewSet()}); err == nil && unit.Payload != nil {
-				_, err = u.replayOnDisk(u.graph.NewSet(), nil)
+				_, err = u.replayOnDisk(protocol.ReplayRequest{Set: u.graph.NewSet()})
 			}
 			if reuses = append(reuses, err == nil && u.auditor.IsReused()); reuses[len(reuses)-1] {
 				result.Error = "disagreement"

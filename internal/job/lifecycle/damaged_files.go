@@ -2,12 +2,12 @@ package lifecycle
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -23,36 +23,40 @@ func replayWitness(
 		return newCutPredicate(graph, crash)
 	}
 	result, err := replayImage(builder.Build(request.Set), request.Directory, program, getCut(request.Set))
-	if err != nil || len(request.References) == 0 {
-		return result, err
-	}
-	actual := hashFiles(builder.Build(request.Set), program, getCut(request.Set))
-	for index := 0; actual != nil && index < len(request.References); index++ {
-		crash, err := graph.DecodeCrash(request.References[index])
-		if err != nil {
-			return result, fmt.Errorf("reference crash %d: %w", index, err)
-		}
-		expected := hashFiles(builder.Build(crash), program, getCut(crash))
-		if index == 0 {
-			result.DamagedFiles = slices.Sorted(maps.Keys(expected))
-		}
-		result.DamagedFiles = slices.DeleteFunc(result.DamagedFiles, func(file string) bool { return actual[file] == expected[file] })
-	}
-	return result, nil
-}
-
-// hashFiles runs program up to its phase with HashFiles, and returns the result of that function, or nil if there is none.
-func hashFiles(crashed *image.Image, program task.Program, hasExecuted func(int32) bool) (digests map[string]string) {
 	oracle := listApplicationPhases(program.Oracle)
 	index := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.HashFiles != nil })
-	if index < 0 {
-		return nil
+	if err != nil || len(request.References) == 0 || index < 0 {
+		return result, err
 	}
-	run := func(context task.Context, _ string) (err error) {
-		digests, err = oracle[index].HashFiles(context)
-		return err
+	references := make([]persistence.Set, len(request.References))
+	for position, crash := range request.References {
+		if references[position], err = graph.DecodeCrash(crash); err != nil {
+			return result, fmt.Errorf("reference crash %d: %w", position, err)
+		}
 	}
-	program.Oracle = slices.Concat(oracle[:index+1], []task.Phase{{Name: "hash-files", Layer: task.Application, Keys: []string{""}, Run: run}})
-	task.RunProgram(program, crashed.GetDisks(), hasExecuted)
-	return digests
+	// useFiles calls function in place of the check, unless the files cannot be read.
+	useFiles := func(crash persistence.Set, function func(context task.Context, digests map[string]string)) {
+		run := func(context task.Context, _ string) error {
+			digests, err := oracle[index].HashFiles(context)
+			if err == nil {
+				function(context, digests)
+			}
+			return err
+		}
+		phases := slices.Concat(oracle[:index], []task.Phase{{Name: "files", Layer: task.Application, Keys: []string{""}, Run: run}})
+		task.RunProgram(task.Program{Recovery: program.Recovery, Oracle: phases}, builder.Build(crash).GetDisks(), getCut(crash))
+	}
+	useFiles(request.Set, func(damaged task.Context, actual map[string]string) {
+		useFiles(references[0], func(intact task.Context, expected map[string]string) {
+			result.DamagedFiles = finding.SelectRequiredFiles(actual, expected, func(paths []string) bool {
+				return oracle[index].CheckMixedFiles(intact, damaged, paths)
+			})
+		})
+		for _, reference := range references[1:] {
+			useFiles(reference, func(_ task.Context, expected map[string]string) {
+				result.DamagedFiles = slices.DeleteFunc(result.DamagedFiles, func(file string) bool { return actual[file] == expected[file] })
+			})
+		}
+	})
+	return result, nil
 }

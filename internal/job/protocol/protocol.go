@@ -162,6 +162,6 @@ type ReplayResult struct {
 	Limits   []task.LimitError
 	// ApplicationVerdicts answers ReplayRequest.ApplicationPairs. It is empty if the file system's oracle is the only one.
 	ApplicationVerdicts []ApplicationVerdict
-	// DamagedFiles are the files of the first of ReplayRequest.References that differ from those of all of them.
+	// DamagedFiles is the result of finding.SelectRequiredFiles for ReplayRequest.References.
 	DamagedFiles []string `cbor:",omitempty"`
 }

@@ -1,20 +1,14 @@
 package finding
 
 import (
-	"path"
-	"regexp"
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
-
-// maximumMissingTestCount limits the evaluations of ListMissingNodes.
-const maximumMissingTestCount = 64
 
 // buildRepairedCrash returns the nearest crash to the witness without its cause: it loses nothing, and completes the missing call.
 func buildRepairedCrash(g *persistence.Graph, x Example) persistence.Set {
@@ -49,48 +43,29 @@ func (c Cause) SplitNodes() (missing, present persistence.Node) {
 	return c.First, c.Second
 }
 
-// ListMissingNodes returns Example.Missing: for each file, the first node of the repaired crash that the witness lacks, if
-// that crash fails again without the nodes of the file. fails must accept a set that is not down-closed.
-func ListMissingNodes(g *persistence.Graph, x Example, fails func(persistence.Set) bool) (missing []persistence.Node) {
-	repaired := buildRepairedCrash(g, x)
-	if fails(repaired) {
+// newComparison returns nil if the cause of x shows all its damaged files. A restart function that fails has not
+// reached its other files, so their differences are no damage.
+func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
+	hasRestart := runsRestart(g.Trace, failure.Layer)
+	if failure.Layer != task.Application || hasRestart && failure.Damage != checkDamage || !hasRestart && hasFile(failure) {
 		return nil
 	}
-	var fileIDs []uint64
-	nodes := map[uint64][]persistence.Node{}
-	for node := range repaired.GetNodes() {
+	reference, isChanged := buildRepairedCrash(g, x), map[uint64]bool{}
+	for node := range reference.GetNodes() {
 		if call := GetCall(g, task.Application, node); call != nil && g.IsPersist(node) && !x.Witness.Contains(node) {
-			if nodes[call.FileID] == nil {
-				fileIDs = append(fileIDs, call.FileID)
-			}
-			nodes[call.FileID] = append(nodes[call.FileID], node)
+			isChanged[call.FileID] = true
 		}
 	}
-	for _, fileID := range fileIDs[:min(len(fileIDs), maximumMissingTestCount)] {
-		incomplete := slices.Clone(repaired)
-		for _, node := range nodes[fileID] {
-			incomplete.Remove(node)
-		}
-		if fails(incomplete) {
-			missing = append(missing, nodes[fileID][0])
-		}
-	}
-	return missing
-}
-
-// newComparison returns nil unless a restart function can spread the damage of x to other files. One that fails
-// has not reached its other files, so their differences are no damage.
-func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
-	if !runsRestart(g.Trace, failure.Layer) || failure.Damage != checkDamage {
+	if !hasRestart && len(isChanged) < 2 {
 		return nil
 	}
 	comparison := &report.Comparison{}
-	if repaired := buildRepairedCrash(g, x); !slices.Equal(repaired, x.Witness) {
-		comparison.References = append(comparison.References, g.EncodeCrash(repaired))
+	if !slices.Equal(reference, x.Witness) {
+		comparison.References = append(comparison.References, g.EncodeCrash(reference))
 	}
-	// A later crash also has newer versions of intact files.
+	// After a restart, a later crash also has newer versions of intact files.
 	missing, _ := x.Cause.SplitNodes()
-	if nodes := slices.Collect(x.Witness.GetNodes()); len(nodes) > 0 && (missing == NoNode || !isLost(g, x.Witness, missing)) {
+	if nodes := slices.Collect(x.Witness.GetNodes()); hasRestart && len(nodes) > 0 && (missing == NoNode || !isLost(g, x.Witness, missing)) {
 		comparison.References = append(comparison.References, g.EncodeCrash(removeNodes(g, x.Witness, nodes[len(nodes)-1])))
 	}
 	return comparison
@@ -113,11 +88,8 @@ func listFailureFiles(failures []task.Failure) (files []string) {
 // AddDamagedFiles returns the files of found with damaged, which are those of its witness's image. If the assertion
 // has failed there on a damaged file, it adds the files on which that assertion fails in other states.
 func AddDamagedFiles(found report.Finding, damaged []string) []string {
-	if found.Comparison == nil {
-		return found.Files
-	}
-	if read := found.Comparison.ReadFiles; len(read) > 0 && slices.Contains(damaged, read[0]) {
-		damaged = slices.Concat(damaged, read)
+	if c := found.Comparison; c != nil && len(c.ReadFiles) > 0 && slices.Contains(damaged, c.ReadFiles[0]) {
+		damaged = slices.Concat(damaged, c.ReadFiles)
 	}
 	return sortDistinct(slices.Concat(found.Files, damaged))
 }
@@ -128,8 +100,8 @@ type damage struct {
 	renames renameList
 	// events has the calls that the failures depend on.
 	events map[Sites][]int32
-	// isReadPattern has the patterns of the files that the check has read last, and isKnownPath the paths of all calls.
-	isReadPattern, isKnownPath map[string]bool
+	// isReadPattern has the patterns of the files that the check has read last.
+	isReadPattern map[string]bool
 	// omitsOlderVersions omits a file that a pending call would rename or remove. It is a valid input of a restart function.
 	omitsOlderVersions bool
 
@@ -141,15 +113,12 @@ type damage struct {
 func newDamage(g *persistence.Graph, failures []task.Failure, dependencies []persistence.Node) *damage {
 	d := &damage{
 		graph: g, renames: listRenames(g.Trace), events: groupEventsBySites(g, dependencies),
-		isReadPattern: map[string]bool{}, isKnownPath: map[string]bool{}, isChanged: map[string]bool{},
+		isReadPattern: map[string]bool{}, isChanged: map[string]bool{}, files: listNamedFiles(g.Trace, failures),
 	}
 	for _, file := range listFailureFiles(failures) {
 		d.isReadPattern[GetPathPattern(file)] = true
 	}
-	for index := range g.Trace.Calls {
-		call := &g.Trace.Calls[index]
-		d.isKnownPath[call.Path], d.isKnownPath[call.NewPath] = true, true
-	}
+	d.omitsOlderVersions = len(d.files) > 0 && runsRestart(g.Trace, task.Application)
 	return d
 }
 
@@ -157,14 +126,12 @@ func (d *damage) addExample(x Example) {
 	g := d.graph
 	missing, present := x.Cause.SplitNodes()
 	lost := (&shrinker{graph: g, witness: x.Witness}).listRootLostNodes() // The shrinker has persisted all that the failure does not need.
-	nodes := slices.Concat([]persistence.Node{missing}, x.Missing, lost, d.listPendingCreations(x))
+	nodes := slices.Concat([]persistence.Node{missing}, x.Missing, lost)
 	isVisited := map[MissingSync]bool{}
 	for _, node := range nodes {
 		if sync := GetMissingSync(g, task.Application, node); node != NoNode && g.IsPersist(node) && !isVisited[sync] {
 			isVisited[sync] = true
-			call := GetCall(g, task.Application, node)
-			isOlder := call != nil && x.Cause.Kind == report.Atomicity && (call.Name == "rename" || call.Name == "unlink")
-			d.addCalls(x, node, !d.omitsOlderVersions || !isOlder && (node == missing || x.Cause.Kind != report.Atomicity))
+			d.addMissingNode(x, node)
 		}
 	}
 	if present == NoNode || !g.IsPersist(present) {
@@ -179,54 +146,10 @@ func (d *damage) addExample(x Example) {
 	}
 }
 
-// listPendingCreations returns a node for each file that the check names, and that the rank of the missing call creates between the
-// witness and that call. The missing call implies those creations, so no guard shows whether the failure depends on them.
-func (d *damage) listPendingCreations(x Example) (nodes []persistence.Node) {
-	g := d.graph
-	missing, _ := x.Cause.SplitNodes()
-	last := GetCall(g, task.Application, missing)
-	if last == nil || isLost(g, x.Witness, missing) {
-		return nil
-	}
-	isChecked := newCheckedPathTest(g.Trace)
-	for node := range missing {
-		call := GetCall(g, task.Application, node)
-		if call != nil && call.Created && call.Rank == last.Rank && g.IsPersist(node) && !x.Witness.Contains(g.GetEventNode(call.Begin)) {
-			// A file that replaces another leaves an intact older version.
-			isReplacement := slices.ContainsFunc(g.Trace.Calls, func(other trace.Call) bool { return other.FileID == call.FileID && other.ReplacedID != 0 })
-			if names, _ := d.renames.listNames(g.Trace, g.GetEvent(node)); !isReplacement && slices.ContainsFunc(names, isChecked) {
-				nodes = append(nodes, node)
-			}
-		}
-	}
-	return nodes
-}
-
-// textPlaceholder matches a field of a format that can stand for more than a number.
-var textPlaceholder = regexp.MustCompile(`%s|\{\w*\}`)
-
-// newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
-func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
-	isPattern := map[string]bool{}
-	var templates []string
-	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
-		format := strings.ReplaceAll(path.Base(literal), "%d", "*")
-		pattern := GetPathPattern(textPlaceholder.ReplaceAllString(format, "*"))
-		isPattern[pattern], isPattern[pattern+"*"] = true, true
-		if parts := textPlaceholder.Split(format, -1); len(parts) > 1 && strings.Trim(pattern, "*.") != "" {
-			for index, part := range parts {
-				parts[index] = regexp.QuoteMeta(GetPathPattern(part)) // path.Match has the same escape character.
-			}
-			templates = append(templates, strings.Join(parts, "*"))
-		}
-	}
-	return func(filePath string) bool {
-		name := GetPathPattern(path.Base(filePath))
-		return isPattern[name] || slices.ContainsFunc(templates, func(template string) bool {
-			isMatch, _ := path.Match(template, name)
-			return isMatch
-		})
-	}
+func (d *damage) addMissingNode(x Example, node persistence.Node) {
+	call, isAtomicity := GetCall(d.graph, task.Application, node), x.Cause.Kind == report.Atomicity
+	isOlder := isAtomicity && (node != x.Cause.Second || call != nil && (call.Name == "rename" || call.Name == "unlink"))
+	d.addCalls(x, node, !d.omitsOlderVersions || !isOlder)
 }
 
 func isTruncation(call *trace.Call) bool {

@@ -2,8 +2,11 @@ package finding
 
 import (
 	"path"
+	"regexp"
 	"slices"
+	"strings"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -89,4 +92,31 @@ func listUnsyncedAppends(g *persistence.Graph, crash persistence.Set) (nodes []p
 		}
 	}
 	return nodes
+}
+
+// textPlaceholder matches a field of a format that can stand for more than a number.
+var textPlaceholder = regexp.MustCompile(`%s|\{\w*\}`)
+
+// newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
+func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
+	isPattern := map[string]bool{}
+	var templates []string
+	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
+		format := strings.ReplaceAll(path.Base(literal), "%d", "*")
+		pattern := GetPathPattern(textPlaceholder.ReplaceAllString(format, "*"))
+		isPattern[pattern], isPattern[pattern+"*"] = true, true
+		if parts := textPlaceholder.Split(format, -1); len(parts) > 1 && strings.Trim(pattern, "*.") != "" {
+			for index, part := range parts {
+				parts[index] = regexp.QuoteMeta(GetPathPattern(part)) // path.Match has the same escape character.
+			}
+			templates = append(templates, strings.Join(parts, "*"))
+		}
+	}
+	return func(filePath string) bool {
+		name := GetPathPattern(path.Base(filePath))
+		return isPattern[name] || slices.ContainsFunc(templates, func(template string) bool {
+			isMatch, _ := path.Match(template, name)
+			return isMatch
+		})
+	}
 }

@@ -223,10 +223,44 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 
 var functionPunctuation = strings.NewReplacer("(*", "", ")", "")
 
+// listImpliedEdges returns an edge for each change that the graph forces within an atomicity of edges. The atomicity
+// removes the crashes that lack such a change too, and a check that fails first for its own cause cannot show whether
+// they have another. So a rule covers only the changes that it names.
+func (x *OperationIndex) listImpliedEdges(edges []Edge) (implied []Edge) {
+	isListed := map[Edge]bool{}
+	for _, edge := range edges {
+		if x.layer != task.Application || x.GetRelation(edge) != assumption.AtomicWith || isListed[edge] {
+			continue
+		}
+		isListed[edge] = true
+		for _, o := range x.orderedChanges {
+			if added := (Edge{o, edge.Trigger}); !isListed[added] && x.isForcedWithin(o, edge) {
+				isListed[added], implied = true, append(implied, added)
+			}
+		}
+	}
+	return implied
+}
+
+// isForcedWithin reports whether the atomicity of edge implies that of o with its trigger.
+func (x *OperationIndex) isForcedWithin(o *Operation, edge Edge) bool {
+	g, first, last := x.graph, o.Nodes[0], edge.Required.Nodes[len(edge.Required.Nodes)-1]
+	if first >= last || o == edge.Trigger || strings.HasPrefix(o.Kind.call, "fsync") || !g.Precedes(first, last) ||
+		x.GetRelation(Edge{edge.Required, o}) != assumption.AtomicWith {
+		return false
+	}
+	if x.GetRelation(Edge{o, edge.Trigger}) == assumption.AtomicWith {
+		return true
+	}
+	// The order of a server's journal forces other earlier calls in each placement, so only a sync counts for those.
+	sync := g.GetForcingEvent(first)
+	return o.Kind.call == "write" && sync != trace.None && !g.Order.HappensBefore(sync, g.GetEvent(edge.Trigger.Nodes[0]))
+}
+
 // DescribeEdges returns the texts of assumptions that have all of edges, which exclude failures.
 func (x *OperationIndex) DescribeEdges(edges []Edge, failures []task.Failure) []string {
 	groups := map[assumption.Assumption][]Edge{}
-	for _, edge := range edges {
+	for _, edge := range slices.Concat(edges, x.listImpliedEdges(edges)) {
 		key := assumption.Assumption{Relation: x.GetRelation(edge)}
 		key.First, key.Second = x.describeOperation(edge.Required), x.describeOperation(edge.Trigger)
 		groups[key] = append(groups[key], edge)

@@ -29,40 +29,44 @@ var messageSubject = regexp.MustCompile(`^[^:]*:\d+: \w+:? (/[^\s:,]*)`)
 // If a failure does not name its file, the result has those of which the witnesses lack a change that matters. The file that
 // the check read last counts only if it is one of them, or if a call of a cause has left it incomplete.
 func SelectFiles(g *persistence.Graph, examples []Example, failures []task.Failure, dependencies []persistence.Node) []string {
-	var files []string
-	var uncertain []task.Failure
-	for _, failure := range failures {
-		if IsFileCertain(failure) && (failure.File != "" || failure.Layer != task.Application) {
-			files = append(files, failure.File)
-		} else {
-			uncertain = append(uncertain, failure)
-		}
-	}
+	uncertain := slices.DeleteFunc(slices.Clone(failures), hasFile)
 	if len(uncertain) == 0 {
-		return sortDistinct(files)
+		return listFailureFiles(failures)
 	}
 	if len(examples) == 1 && examples[0].Witness == nil { // The explicit engine has a cause for each call, and no dependencies.
 		examples, dependencies = []Example{{Witness: buildSmallestWitness(g, examples[0].Cause), Cause: examples[0].Cause}}, nil
 	}
 	d := newDamage(g, failures, dependencies)
-	for _, failure := range uncertain {
-		if strings.Contains(failure.Message, "fail: "+failure.File+" ") {
-			files = append(files, failure.File)
-		}
-		if subject := messageSubject.FindStringSubmatch(failure.Message); subject != nil && d.isKnownPath[subject[1]] {
-			files = append(files, subject[1])
-		}
-	}
-	d.omitsOlderVersions = len(files) > 0 && runsRestart(g.Trace, task.Application)
 	for _, example := range examples {
 		d.addExample(example)
 	}
 	for _, failure := range uncertain {
 		if hasPathOrAncestor(d.isChanged, failure.File) || len(d.isChanged) == 0 {
-			files = append(files, failure.File)
+			d.files = append(d.files, failure.File)
 		}
 	}
-	return sortDistinct(append(files, d.files...))
+	return sortDistinct(d.files)
+}
+
+func hasFile(failure task.Failure) bool {
+	return IsFileCertain(failure) && (failure.File != "" || failure.Layer != task.Application)
+}
+
+// listNamedFiles returns the files that failures name, as their File or as the subject of their message.
+func listNamedFiles(t *trace.Trace, failures []task.Failure) (files []string) {
+	isKnownPath := map[string]bool{}
+	for index := range t.Calls {
+		isKnownPath[t.Calls[index].Path], isKnownPath[t.Calls[index].NewPath] = true, true
+	}
+	for _, failure := range failures {
+		if hasFile(failure) || strings.Contains(failure.Message, "fail: "+failure.File+" ") {
+			files = append(files, failure.File)
+		}
+		if subject := messageSubject.FindStringSubmatch(failure.Message); !hasFile(failure) && subject != nil && isKnownPath[subject[1]] {
+			files = append(files, subject[1])
+		}
+	}
+	return files
 }
 
 // isIntact reports whether the client call of node removes nothing, and witness has all changes to its file up to that call.

@@ -106,9 +106,10 @@ type Finding struct {
 	Comparison *Comparison `json:"-" cbor:"comparison,omitempty"`
 }
 
-// Comparison says how to find the files that are damaged after the restart function has run on a witness.
+// Comparison says how to find the damaged files in the image of a witness.
 type Comparison struct {
-	// References are the nearest crashes without the cause, in the trace of the last crash of the witness.
+	// References are the nearest crashes without the cause, in the trace of the last crash of the witness. The check runs on
+	// the files of the first. A file is intact if it is as in any of them.
 	References []Crash
 	// ReadFiles are those that the check has read last before the witness's assertion fails: first in the witness, then in any state.
 	ReadFiles []string

@@ -1,5 +1,4 @@
 #!/bin/bash
-# known-bug
 # Files must not list a pending file that the check reads but does not require.
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
