@@ -124,7 +124,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (e
 	}
 	for _, recorded := range selection.Executions {
 		const text = "further executions in which the program fails or makes other calls"
-		recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.ProgramExecution, Text: text, Count: 1}}
+		recorded.Execution.Coverage = append(recorded.Execution.Coverage, trace.ScheduleCoverage{Kind: trace.ProgramExecution, Text: text, Count: 1})
 		s.retainExecution(recorded)
 	}
 	first.Execution.Coverage = append(s.describeCoverage(untriedPlacementCount), selection.Coverage...)

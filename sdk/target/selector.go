@@ -56,8 +56,8 @@ func (d Definition) getOracle() judge.Oracle {
 			searched, err := lifecycle.NewRunner(g, program).Search(request, features)
 			return searched.Findings, searched.Limits, err
 		},
-		SearchSecondCrashes: func(g *persistence.Graph, program task.Program) ([]report.Finding, error) {
-			return d.newRunner(g, program).SearchSecondCrashes(max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))
+		SearchSecondCrashes: func(g *persistence.Graph, program task.Program, ranks []int) ([]report.Finding, explore.Work, error) {
+			return d.newRunner(g, program).SearchSecondCrashes(ranks, max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))
 		},
 	}
 }

@@ -49,6 +49,9 @@ const SelectionLimit = "selection_limit"
 // ContractSummary is the ScheduleCoverage.Kind whose Text is the JSON of what the contract graphs add to the report.
 const ContractSummary = "contract_summary"
 
+// CoveredPairs is the ScheduleCoverage.Kind for which HasCoveredPairs holds.
+const CoveredPairs = "covered_pairs"
+
 // DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
 const (
 	DeferredExecutions   = "deferred_executions"
@@ -65,7 +68,7 @@ func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExec
 func (e Execution) HasSelectionLimit() bool { return e.hasCoverage(SelectionLimit) }
 
 // The ScheduleCoverage.Kind of a first execution with the number of its classes, of a further one that a class has
-// added, and of one for which TestsOnlyStorage holds.
+// added, and of one for the file system's layer in a job whose program is covered.
 const (
 	ScheduleClasses  = "schedule_classes"
 	ProgramExecution = "program_executions"
@@ -78,9 +81,11 @@ func (e Execution) HasContractVerdict() bool {
 	return slices.ContainsFunc([]string{DeferredExecutions, ScheduleClasses, ProgramExecution, StorageExecution}, e.hasCoverage)
 }
 
-// TestsOnlyStorage reports whether e is a further execution for the file system's layer, in a job that evaluates the program's
-// second crashes on the contract graph.
-func (e Execution) TestsOnlyStorage() bool { return e.hasCoverage(StorageExecution) }
+// HasCoveredPairs reports whether the pairs of crashes of e need no evaluation: the recording build has evaluated them on
+// the contract graph, and other executions have their failures.
+func (e Execution) HasCoveredPairs() bool {
+	return e.hasCoverage(CoveredPairs) || e.hasCoverage(StorageExecution)
+}
 
 func (e Execution) hasCoverage(kind string) bool {
 	return slices.ContainsFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == kind })

@@ -62,7 +62,9 @@ type pathOrder struct {
 
 // Engine explores functions. It is not safe for concurrent use.
 type Engine struct {
-	Table *guard.Table
+	// lastAssumption is the latest condition that RunWithAssumption has not refuted. Sibling tasks share theirs.
+	lastAssumption guard.Guard
+	Table          *guard.Table
 	// Err is ErrNondeterministic once a run has deviated. All results are then void.
 	Err error
 
@@ -138,7 +140,8 @@ func (e *Engine) RunWithAssumption(condition guard.Guard, explore func()) {
 		return
 	}
 	mark := e.solver.GetMark()
-	if e.solver.Assume(condition) && e.solver.Solve(guard.True, pruningStepBudget, nil) != guard.Unsatisfiable {
+	if e.solver.Assume(condition) && (condition == e.lastAssumption || e.solver.Solve(guard.True, pruningStepBudget, nil) != guard.Unsatisfiable) {
+		e.lastAssumption = condition
 		explore()
 	}
 	e.solver.Undo(mark)

@@ -135,6 +135,15 @@ type Domain struct {
 
 // FindClassesWithin is FindClasses for the pairs of domain.
 func FindClassesWithin(table *guard.Table, program task.Program, options Options, domain Domain) (Result, error) {
+	x := newClassExplorer(table, program, options)
+	x.recovered, x.queryCondition, x.hasExecuted = domain.Condition, domain.Window, domain.HasExecuted
+	if err := x.importPart(); err != nil {
+		return Result{}, err
+	}
+	return x.explorePhases(0, x.countNeededPhases())
+}
+
+func newClassExplorer(table *guard.Table, program task.Program, options Options) *explorer {
 	engine := branch.NewEngine(table)
 	lazyDisks := lazydisk.NewDisks(engine)
 	disks := make([]disk.Disk, len(lazyDisks))
@@ -143,13 +152,15 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	}
 	x := newExplorer(engine, program, disks, options.RunBudget)
 	x.mode, x.lazyDisks, x.options = classMode, lazyDisks, options
-	x.recovered, x.queryCondition, x.hasExecuted = domain.Condition, domain.Window, domain.HasExecuted
 	x.chargedWork = -x.getWork() // The table may have served earlier explorations.
-	err := x.importPart()
-	if x.domain = x.recovered; err == nil {
-		x.startQuota()
-		err = x.runWithinWorkLimit(x.countNeededPhases())
-	}
+	return x
+}
+
+// explorePhases runs the phases from first to before end, for the pairs of x.recovered.
+func (x *explorer) explorePhases(first, end int) (Result, error) {
+	x.domain = x.recovered
+	x.startQuota()
+	err := x.runWithinWorkLimit(first, end)
 	x.result.Work = x.getWork()
 	x.result.Coverage, x.result.Parts = x.coverage.values, x.buildParts()
 	return x.result, err

@@ -14,8 +14,8 @@ func (x *explorer) enforceWorkLimit() {
 	}
 }
 
-// runWithinWorkLimit is runPhases from the first phase.
-func (x *explorer) runWithinWorkLimit(end int) (err error) {
+// runWithinWorkLimit is runPhases with the error ErrWorkLimit.
+func (x *explorer) runWithinWorkLimit(first, end int) (err error) {
 	defer func() {
 		if recovered := recover(); recovered == (workExhaustion{}) {
 			err = ErrWorkLimit
@@ -23,5 +23,5 @@ func (x *explorer) runWithinWorkLimit(end int) (err error) {
 			panic(recovered)
 		}
 	}()
-	return x.runPhases(0, end)
+	return x.runPhases(first, end)
 }

@@ -44,7 +44,7 @@ func (e *evaluation) addFindings(findings []report.Finding) {
 
 // completeAssumptions adds the contribution without which the assumptions would leave a failure of suspect.
 func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) error {
-	if texts := e.ListAssumptions(); len(texts) == 0 || e.selector.isFixTrial() || slices.Contains(texts, assumption.None) {
+	if len(e.ListAssumptions()) == 0 || e.selector.isFixTrial() || e.getKnowledge().rejectsAllRules() {
 		return nil // The job has no finding of the program, or no rules accept it.
 	}
 	proof, err := confirmer.CompleteAssumptions(suspect)
@@ -67,7 +67,10 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 			added.Files = append(added.Files, failure.File)
 		}
 	}
-	e.Contributions = append(e.Contributions, added)
+	if e.Contributions = append(e.Contributions, added); slices.Contains(proof.Assumptions, assumption.None) {
+		nearest.Assumptions = proof.Assumptions // No later item needs to complete them.
+		e.getKnowledge().Findings = append(e.getKnowledge().Findings, nearest)
+	}
 	return err
 }
 

@@ -54,6 +54,9 @@ type evaluation struct {
 }
 
 func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error) {
+	if s.isSettled(item) {
+		return Outcome{}, nil
+	}
 	class, err := s.recorder.RecordClass(ctx, item.Task)
 	if _, isLimit := errors.AsType[record.LimitError](err); isLimit {
 		return Outcome{IsUnrecorded: true, Limits: []string{err.Error()}}, nil

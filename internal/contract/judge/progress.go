@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -34,6 +35,8 @@ type Item struct {
 	Ranks         []int
 	// PassingCrashes is the domain of secondcrash.EvaluateContract.
 	PassingCrashes guard.Exported
+	// FailingAssertions, unless nil, are those that an earlier item has found for Ranks. This one confirms them.
+	FailingAssertions []confirm.Assertion
 	// Part is that of explore.Options.
 	Part *explore.Part
 	// UsesGuarantees is false on the bare contract. Guarantees are those that the execution of the class keeps.
@@ -49,6 +52,8 @@ type Item struct {
 type Execution struct {
 	Task schedule.Task
 	Plan confirm.Plan
+	// HasFailingPairs means that it is retained for a second crash.
+	HasFailingPairs bool
 }
 
 // Knowledge is what the retained executions are known to show. It only grows.
@@ -67,6 +72,18 @@ type Knowledge struct {
 
 func (k Knowledge) getVersion() int {
 	return len(k.Causes) + len(k.Executions) + len(k.Findings) + len(k.ExploredFirst)
+}
+
+// lacksAssertion reports whether one of item.FailingAssertions is not yet known to fail.
+func (k Knowledge) lacksAssertion(item Item) bool {
+	return slices.ContainsFunc(item.FailingAssertions, func(assertion confirm.Assertion) bool {
+		return !slices.Contains(k.Causes, confirm.Cause{Assertion: assertion})
+	})
+}
+
+// rejectsAllRules reports whether no accepted risks can cover the findings, so that their assumptions need no completion.
+func (k Knowledge) rejectsAllRules() bool {
+	return slices.ContainsFunc(k.Findings, func(found report.Finding) bool { return slices.Contains(found.Assumptions, assumption.None) })
 }
 
 // Outcome is the result of an Item.

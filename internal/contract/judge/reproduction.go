@@ -20,8 +20,6 @@ const (
 	// executionRunBudget and executionWorkLimit end the exploration of a recorded execution. Both grow with the
 	// run budget.
 	executionRunBudget, executionWorkLimit = explore.DefaultRunBudget / 4, 16 * explore.DefaultWorkBudget
-	// secondCrashFactor is the work of Oracle.SearchSecondCrashes, relative to that of the recording.
-	secondCrashFactor = 20
 )
 
 func isClientLayer(layer task.Layer) bool { return layer.GetIndex() > task.Filesystem.GetIndex() }
@@ -53,7 +51,7 @@ func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err 
 	e.EvaluationWork += MeasureRecording(recorded)
 	known := e.getKnowledge()
 	causeCount := len(known.Causes)
-	isExplored, err := e.addCauses(recorded)
+	isExplored, err := e.addCauses(recorded, e.item.Ranks)
 	if hasNewCause = len(known.Causes) > causeCount; hasNewCause {
 		e.retainExecution(plan)
 	} else if !isExplored && !known.HasUndecidedExecution {
@@ -79,12 +77,12 @@ func (e *evaluation) exploreFirstExecution() error {
 		return nil
 	}
 	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
-	_, err := e.addCauses(e.selector.first)
+	_, err := e.addCauses(e.selector.first, nil)
 	return err
 }
 
-// addCauses explores the first or the second crashes of recorded, above the file system's layer.
-func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err error) {
+// addCauses explores the first crashes of recorded, or its pairs for ranks, above the file system's layer.
+func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int) (isExplored bool, err error) {
 	g, program, err := e.selector.oracle.openExecution(recorded)
 	if err != nil {
 		return false, err
@@ -92,7 +90,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 	e.hasRestart = slices.ContainsFunc(program.Oracle, isRestart)
 	known := e.getKnowledge()
 	if e.item.IsSecondCrash {
-		findings, err := e.selector.oracle.SearchSecondCrashes(g, program)
+		findings, work, err := e.selector.oracle.SearchSecondCrashes(g, program, ranks)
 		for _, found := range findings {
 			assertion := getAssertion(found)
 			// Only the first excludes crashes. The second retains an execution for each finding of the assertion.
@@ -106,7 +104,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace) (isExplored bool, err erro
 			}
 		}
 		e.addFindings(findings)
-		e.EvaluationWork += secondCrashFactor * MeasureRecording(recorded)
+		e.EvaluationWork += work
 		return true, err
 	}
 	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
@@ -179,5 +177,5 @@ func (e *evaluation) retainExecution(plan confirm.Plan) {
 	if e.isReplaceable {
 		known.Executions = known.Executions[:len(known.Executions)-1]
 	}
-	known.Executions, e.isReplaceable = append(known.Executions, Execution{e.item.Task, plan}), false
+	known.Executions, e.isReplaceable = append(known.Executions, Execution{e.item.Task, plan, e.item.IsSecondCrash}), false
 }

@@ -47,8 +47,15 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		return e.evaluateWithGuarantees()
 	}
 	suspects := e.addResult(pairs.Graph, pairs.Result)
+	confirmation := e.item
 	for index := range suspects {
 		suspects[index].IsSecondCrash, suspects[index].Pairs = true, pairs
+		confirmation.FailingAssertions = append(confirmation.FailingAssertions, suspects[index].Assertion)
+	}
+	// Groups run side by side and usually fail alike. Each would reproduce what the first one shows for all.
+	if e.item.Ranks != nil && e.item.FailingAssertions == nil && len(suspects) > 0 {
+		e.Items = append(e.Items, confirmation)
+		return nil
 	}
 	e.addSamples(pairs, suspects)
 	return e.resolveSuspects(pairs.Graph, suspects)

@@ -17,6 +17,7 @@ import (
 const (
 	// solverStepsPerRun converts the run budget to the budget of one search for a failing pair.
 	solverStepsPerRun = 1 << 11
+	solverStepWork    = 30
 	// rankGroupSize is the sum of ownership.Table.MeasureRanks up to which ranks are evaluated together.
 	rankGroupSize = 1500
 	// Each evaluation builds the whole graph, so there are about rankGroupLimit groups at most.
@@ -35,10 +36,13 @@ type Evaluation struct {
 	HasDependentRanks bool
 
 	// crash has the changes and the losses of all explorations.
-	crash        *crash
-	program      task.Program
+	crash *crash
+	// recovery has run the phases before restart.
+	recovery     *explore.Prefix
 	runBudget    int64
 	solverBudget int
+	// exploredStepCount is the solver steps of Table that Work includes.
+	exploredStepCount int64
 	// passing is the first crashes that are not known to fail alone.
 	passing guard.Guard
 }
@@ -100,15 +104,32 @@ func EvaluateExecution(
 	})
 }
 
-// selectPhases returns the phases of restart and check, with those whose writes they read. It returns none without a restart.
-func selectPhases(oracle []task.Phase) (selected []task.Phase) {
-	restart := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites })
-	for index, phase := range oracle {
-		if index < restart && phase.AllowsWrites || restart >= 0 && index >= restart && phase.Layer == task.Application {
-			selected = append(selected, phase)
+// exploreRecovery runs the recovery of program and the phases whose writes restart reads. The phases of restart and check remain.
+func (e *Evaluation) exploreRecovery(program task.Program, domain guard.Guard) (err error) {
+	restart := slices.IndexFunc(program.Oracle, func(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites })
+	var writing, application []task.Phase
+	for index, phase := range program.Oracle {
+		if index < restart && phase.AllowsWrites {
+			writing = append(writing, phase)
+		} else if restart >= 0 && index >= restart && phase.Layer == task.Application {
+			application = append(application, phase)
 		}
 	}
-	return selected
+	program.Oracle = slices.Concat(writing, application)
+	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
+	e.recovery, err = explore.NewPrefix(e.Table, program, options, len(program.Recovery)+len(writing))
+	e.addResult(e.recovery.Result, domain)
+	e.Work, e.RunCount = e.Work+e.recovery.Work, e.recovery.RunCount
+	return err
+}
+
+// addResult adds the coverage of result, and its leaves for the first crashes of domain.
+func (e *Evaluation) addResult(result explore.Result, domain guard.Guard) {
+	for _, leaf := range result.Leaves {
+		leaf.Guard = e.Table.And(leaf.Guard, domain)
+		e.Leaves = append(e.Leaves, leaf)
+	}
+	e.Coverage = append(e.Coverage, result.Coverage...)
 }
 
 func evaluatePairs(
@@ -126,20 +147,29 @@ func evaluatePairs(
 		if err != nil {
 			return nil, err
 		}
-		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}, program: program}
+		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}}
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
-		e.program.Oracle, e.solverBudget = selectPhases(program.Oracle), int(min(e.runBudget, 1<<30))*solverStepsPerRun
+		e.solverBudget = int(min(e.runBudget, 1<<30)) * solverStepsPerRun
 		whole := e.newScope(append([]int(nil), options.Ranks...), table.And(roots...), variableCounts{})
+		if err := e.exploreRecovery(program, whole.condition); err != nil {
+			return nil, err
+		}
 		used, err := e.exploreScope(whole)
 		if err != nil {
 			return nil, err
 		}
 		if e.HasDependentRanks || !used.exceedsCounts(counts) {
+			e.exploredStepCount = table.GetSolverStepCount()
 			e.decideLeaves(whole.condition)
 			return e, nil
 		}
 		counts, earlierWork = variableCounts{max(counts.steps, 2*used.steps), max(counts.losses, 2*used.losses)}, e.Work
 	}
+}
+
+// MeasureWork returns Work, and that of all searches in Table since the exploration.
+func (e *Evaluation) MeasureWork() explore.Work {
+	return e.Work + solverStepWork*(e.Table.GetSolverStepCount()-e.exploredStepCount)
 }
 
 // solverBudgetReason is the task.LimitError.Reason of a failure that the solver has neither found nor excluded.

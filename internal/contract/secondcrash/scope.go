@@ -57,14 +57,8 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		e.Leaves = append(e.Leaves, explore.Leaf{Guard: s.condition, Limit: &task.LimitError{Reason: caseBudgetReason, Source: script.RestartName}})
 		return s.reserved, nil
 	}
-	c, program := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}, e.program
-	setCrash := task.Phase{Name: "second-crash", Keys: []string{""}, Run: func(context task.Context, _ string) error {
-		context.(task.OverlayContext).SetOverlay(c)
-		return nil
-	}}
-	program.Oracle = slices.Concat([]task.Phase{setCrash}, program.Oracle)
-	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
-	result, err := explore.FindClassesWithin(e.Table, program, options, explore.Domain{Condition: s.assumption, Window: s.window})
+	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
+	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.assumption, Window: s.window}, c)
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks
 	used = c.countUsedVariables()
 	mayContinue := func() bool { return err == nil && !e.HasDependentRanks && !used.exceedsCounts(c.variableCounts) }
@@ -89,10 +83,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 				change.Selector = task.Condition(e.Table.And(s.condition, guard.Guard(change.Selector)))
 			}
 		}
-		for index, leaf := range result.Leaves {
-			result.Leaves[index].Guard = e.Table.And(leaf.Guard, s.condition)
-		}
-		e.Leaves, e.Coverage = append(e.Leaves, result.Leaves...), append(e.Coverage, result.Coverage...)
+		e.addResult(result, s.condition)
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
 		if c.placed != nil {
 			e.crash.placed = c.placed

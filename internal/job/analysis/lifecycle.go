@@ -39,7 +39,7 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation) (result pr
 
 // sendLifecycleRequest needs a started auditor.
 func (u *classUnit) sendLifecycleRequest(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
-	request.IsOracleValid = u.spec.Options.SkipCounting
+	request.IsOracleValid, request.IsRecordingBuild = u.spec.Options.SkipCounting, u.graph.Trace.Target == u.spec.Target.String()
 	return u.auditor.SearchLifecycle(request)
 }
 

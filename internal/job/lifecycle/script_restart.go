@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -40,9 +41,10 @@ func (r *Runner) findScriptRestart() *task.Scenario {
 
 func isScriptRestart(scenario task.Scenario) bool { return scenario.IsScriptRestart }
 
-// SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass.
+// SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass,
+// and their work. It considers only ranks, unless that is nil.
 // One finding can break several assertions. So an element with only the layer, damage and message follows for each.
-func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) {
+func (r *Runner) SearchSecondCrashes(ranks []int, runBudget int64) ([]report.Finding, explore.Work, error) {
 	s := r.newSearch(runBudget)
 	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
 	explored, err := explore.FindClasses(s.table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
@@ -51,8 +53,13 @@ func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) 
 			s.passing = s.table.And(s.passing, leaf.Guard.Not())
 		}
 	}
-	s.err = err
-	s.searchScriptRestart(guard.Exported{})
+	if scenario := s.findScriptRestart(); err == nil && scenario != nil {
+		groups := [][]int{ranks}
+		if ranks == nil {
+			groups = s.listRankGroups()
+		}
+		s.searchRankGroups(scenario, groups)
+	}
 	summary := report.Summary{}
 	summary.Merge(report.Summary{Findings: slices.Concat(s.result.Findings, s.result.Damage)})
 	findings := summary.Findings
@@ -61,7 +68,7 @@ func (r *Runner) SearchSecondCrashes(runBudget int64) ([]report.Finding, error) 
 			findings = append(findings, report.Finding{Layer: string(failure.Layer), Damage: failure.Damage, Message: failure.Message})
 		}
 	}
-	return findings, s.err
+	return findings, explored.Work + s.pairWork + workPerCost*s.explorationCost, cmp.Or(err, s.err)
 }
 
 // listBrokenAssertions returns a failure for each line of the script at which some crash fails in leaves.
@@ -79,25 +86,37 @@ func listBrokenAssertions(table *guard.Table, leaves []explore.Leaf) (failures [
 	return failures
 }
 
-// searchScriptRestart judges each group of ranks, or leaves that to parts. rejected is protocol.LifecycleRequest.Rejected.
-func (s *search) searchScriptRestart(rejected guard.Exported) {
-	scenario := s.findScriptRestart()
-	if scenario == nil || s.err != nil || s.graph.Trace.Execution.TestsOnlyStorage() {
+// searchScriptRestart judges each group of ranks, or leaves that to parts.
+func (s *search) searchScriptRestart(request protocol.LifecycleRequest) {
+	scenario, execution := s.findScriptRestart(), s.graph.Trace.Execution
+	isCovered := execution.IsDeferred() || request.IsRecordingBuild && execution.HasCoveredPairs()
+	if scenario == nil || s.err != nil || isCovered && s.isFurtherExecution() {
 		return
 	}
 	s.result.OmitsUnexploredCrashes = s.hasUnexploredCrash
-	groups := [][]int{nil}
-	if s.program.SelectRanks != nil && !s.result.Progress.HasDependentRanks {
-		groups = secondcrash.ListRankGroups(s.graph.Trace)
-	}
-	if s.graph.Trace.Execution.IsDeferred() {
+	switch groups := s.listRankGroups(); {
+	case isCovered:
 		s.auditRestart(s.selectRanks(scenario, groups[0]))
-		return
+	case s.maySplit && len(groups) > 1:
+		for _, ranks := range groups {
+			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: request.Rejected, LayerLimit: s.layerLimit})
+		}
+	default:
+		s.searchRankGroups(scenario, groups)
 	}
+}
+
+func (s *search) listRankGroups() [][]int {
+	if s.program.SelectRanks == nil || s.result.Progress.HasDependentRanks {
+		return [][]int{nil}
+	}
+	return secondcrash.ListRankGroups(s.graph.Trace)
+}
+
+// searchRankGroups judges groups, or all ranks together if one depends on another.
+func (s *search) searchRankGroups(scenario *task.Scenario, groups [][]int) {
 	for _, ranks := range groups {
-		if s.maySplit && len(groups) > 1 {
-			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: rejected, LayerLimit: s.layerLimit})
-		} else if s.searchRankGroup(scenario, ranks); s.result.HasDependentRanks {
+		if s.searchRankGroup(scenario, ranks); s.result.HasDependentRanks {
 			s.result.HasDependentRanks = false
 			s.searchRankGroup(scenario, nil)
 			return
@@ -105,20 +124,45 @@ func (s *search) searchScriptRestart(rejected guard.Exported) {
 	}
 }
 
-// auditRestart replaces the pairs of a large first execution by the second crashes after two first ones. The job evaluates
-// all pairs on the contract graph, and records a further execution if one fails.
+// auditRestart replaces the pairs that the contract graph covers by the second crashes after a few first ones. Of a small
+// execution, it selects those after which restart makes new calls.
 func (s *search) auditRestart(scenario *scenarioView) {
-	halfway := s.graph.NewSet()
-	for event := range int32(len(s.graph.Trace.Events) / 2) {
-		halfway.Add(s.graph.GetEventNode(event))
+	eighths, isMade, auditedCount := []int{8, 4, 6, 2, 7, 5, 3, 1}, map[trace.Site]bool{}, 0
+	isLarge := s.graph.Trace.Execution.IsDeferred()
+	if isLarge {
+		eighths = eighths[:auditedCrashLimit]
 	}
-	s.graph.CloseDownward(halfway)
-	for _, crash := range []persistence.Set{buildFinalCrashes(s.graph)[0], halfway} {
-		if s.table.Evaluate(s.passing, crash) {
+	for _, eighth := range eighths {
+		crash := buildFinalCrashes(s.graph)[0]
+		if eighth < 8 {
+			crash = s.graph.NewSet()
+			for event := range int32(len(s.graph.Trace.Events) * eighth / 8) {
+				crash.Add(s.graph.GetEventNode(event))
+			}
+			s.graph.CloseDownward(crash)
+		}
+		if auditedCount < auditedCrashLimit && s.table.Evaluate(s.passing, crash) && (isLarge || s.addChangingSites(isMade, crash, scenario)) {
 			s.restartAfter(crash, scenario)
+			auditedCount++
 		}
 	}
 	s.addCoverage("second crashes of restart, on the contract graph", 0, "")
+}
+
+// addChangingSites adds the sites of the calls that change a disk in the restart after crash, and reports whether one is
+// new or the restart fails.
+func (s *search) addChangingSites(isMade map[trace.Site]bool, crash persistence.Set, scenario *scenarioView) bool {
+	second, _ := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
+	if second == nil {
+		return true
+	}
+	t, count := second.recorded, len(isMade)
+	for _, event := range t.Events {
+		if event.Call != trace.None && event.Op.IsDiskCall() && !event.Op.IsSync() && t.Calls[event.Call].Site != trace.None {
+			isMade[t.Sites[t.Calls[event.Call].Site]] = true
+		}
+	}
+	return len(isMade) > count
 }
 
 func (s *search) searchPart(part *protocol.LifecyclePart) {
@@ -143,6 +187,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
 		return
 	}
+	defer func() { s.pairWork += evaluation.MeasureWork() }()
 	s.result.RunCount, s.knowsPreimages = s.result.RunCount+evaluation.RunCount, true
 	if s.result.HasDependentRanks = evaluation.HasDependentRanks; evaluation.HasDependentRanks {
 		return

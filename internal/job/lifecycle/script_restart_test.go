@@ -104,6 +104,18 @@ func TestGroupWithSeveralScansIsEvaluatedRankByRank(t *testing.T) {
 	}
 }
 
+func TestSecondCrashesOfOneGroupCostOnlyItsWork(t *testing.T) {
+	t.Parallel()
+	graph, program := recordScript(t, fmt.Sprintf(scannedLogSource, 1, 5))
+	_, allWork, _ := NewRunner(graph, program).SearchSecondCrashes(nil, 0)
+	for rank := range 2 {
+		findings, work, err := NewRunner(graph, program).SearchSecondCrashes([]int{rank}, 0)
+		if (len(findings) > 0) != (rank == 1) || work >= allWork || err != nil {
+			t.Errorf("rank %d has %d findings, the work %d of %d and the error %v; only rank 1 is faulty", rank, len(findings), work, allWork, err)
+		}
+	}
+}
+
 func TestSecondCrashesListEachAssertionOfOneFinding(t *testing.T) {
 	t.Parallel()
 	graph, program := recordScript(t, `def run(io, rank):
@@ -117,7 +129,11 @@ def check(io):
     io.holds("/data", 4096, "x") or fail("no body")
 `)
 	isBroken := map[string]bool{}
-	for _, found := range testutil.RequireValue(NewRunner(graph, program).SearchSecondCrashes(0))(t) {
+	findings, _, err := NewRunner(graph, program).SearchSecondCrashes(nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, found := range findings {
 		isBroken[secondcrash.GetSource(&task.Failure{Message: found.Message})] = true
 	}
 	if !isBroken["test.star:8"] || !isBroken["test.star:9"] {

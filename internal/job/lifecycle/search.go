@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -46,6 +47,8 @@ type search struct {
 	table         *guard.Table
 	// secondFailures holds the secondTrace.failures of all restarts.
 	secondFailures []task.Failure
+	// pairWork is the work of all evaluations of pairs.
+	pairWork explore.Work
 	// maySplit is that of the request.
 	maySplit bool
 	// isSpeculative means that the first crashes have not been judged yet.
@@ -147,7 +150,7 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 		}
 	}
 	if s.result.IsDeferred = request.DefersClassSearch; !request.DefersClassSearch {
-		s.searchScriptRestart(request.Rejected)
+		s.searchScriptRestart(request)
 	}
 }
 

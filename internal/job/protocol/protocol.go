@@ -104,6 +104,8 @@ type LifecycleRequest struct {
 	RunBudget int64
 	// IsOracleValid is explore.Options.IsOracleValid.
 	IsOracleValid bool
+	// IsRecordingBuild means that the target has recorded the trace, so that its evaluations of contract graphs hold.
+	IsRecordingBuild bool
 	// MaySplit lets the target return LifecycleResult.Parts.
 	MaySplit bool
 	// Progress is what the search need not repeat.

@@ -1,0 +1,43 @@
+package explore
+
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// Prefix is an exploration that has run the first phases of its program for all pairs. The other phases, which must not
+// write to disks or scratch tables, can then run for several domains.
+type Prefix struct {
+	// Result is that of the first phases.
+	Result
+	x          *explorer
+	phaseCount int
+	// recovered and spawned are the fields of x after those phases.
+	recovered guard.Guard
+	spawned   [][]pendingTask
+}
+
+// NewPrefix is FindClasses for the first phaseCount phases of program, which include its recovery. It defers no work.
+func NewPrefix(table *guard.Table, program task.Program, options Options, phaseCount int) (*Prefix, error) {
+	x := newClassExplorer(table, program, options)
+	result, err := x.explorePhases(0, phaseCount)
+	return &Prefix{result, x, phaseCount, x.recovered, x.spawned}, err
+}
+
+// ExploreRest is FindClassesWithin for the other phases. overlay is their first result of GetOverlay.
+func (p *Prefix) ExploreRest(domain Domain, overlay any) (Result, error) {
+	x := p.x
+	if x.queryCondition != domain.Window {
+		x.queries, x.queryCondition = queryCache{}, domain.Window
+	}
+	x.spawned = make([][]pendingTask, len(p.spawned))
+	for index, tasks := range p.spawned {
+		x.spawned[index] = slices.Clone(tasks)
+	}
+	x.recovered, x.overlay = x.table.And(p.recovered, domain.Condition), overlay
+	x.result, x.coverage, x.lazyInputs = Result{}, coverageSet{}, nil
+	x.chargedWork -= x.getWork()
+	return x.explorePhases(p.phaseCount, len(x.phases))
+}
