@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
-	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -13,7 +12,7 @@ import (
 )
 
 // CompleteAssumptions returns what Servers.ListAssumptions lacks to exclude suspect, which must be resolved.
-func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) {
+func (c *Confirmer) CompleteAssumptions(suspect Suspect) explain.Proof {
 	g, tails := c.index.graph, map[persistence.Node]explain.Tail{}
 	if suspect.IsSecondCrash {
 		return c.completeRestartAssumptions(suspect)
@@ -22,7 +21,7 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) (explain.Proof, error) 
 		tails[tail.Node] = c.index.describeTail(tail)
 	}
 	rules := assumption.NewRules(c.servers.ListAssumptions()...)
-	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules), nil
+	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules)
 }
 
 // describeTail attributes tail to the first write that extends it, and its loss to the last truncate that cuts data there.
@@ -46,26 +45,12 @@ func (x *classIndex) describeTail(tail graph.Change) explain.Tail {
 	return described
 }
 
-// completeRestartAssumptions reproduces the pairs that the assumptions and their copies leave, because only a recorded
-// restart yields other ones.
-func (c *Confirmer) completeRestartAssumptions(suspect Suspect) (proof explain.Proof, err error) {
-	table, failures := c.index.graph.Table, []task.Failure(nil)
+func (c *Confirmer) completeRestartAssumptions(suspect Suspect) explain.Proof {
+	table, failures, texts := c.index.graph.Table, []task.Failure(nil), c.servers.ListAssumptions()
 	for _, leaf := range suspect.Leaves {
 		failures = append(failures, *leaf.Failure)
 	}
 	damage := assumption.MoveToRestart(finding.NewOperationIndex(table.GetGraph(), suspect.Layer).DescribeEdges(nil, failures))
-	for previousCount := -1; err == nil; {
-		var model guard.Cube
-		texts := c.servers.ListAssumptions()
-		remainder, copies := suspect.Pairs.FindRemainder(table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not()), texts)
-		switch answer := excludeCauses(table, nil, nil, suspect.Assertion, nil).solveUnion(suspect.Guards, remainder, &model); {
-		case answer == guard.Unsatisfiable:
-			return explain.Proof{Assumptions: assumption.NewRules(texts...).ListMissing(append(copies, damage...))}, nil
-		case answer == guard.Unknown || previousCount == len(texts)+len(c.refutedCubes) || c.servers.ChargeWork(c.getGraphWork()):
-			return explain.Proof{Assumptions: []string{assumption.None}}, nil
-		}
-		previousCount = len(texts) + len(c.refutedCubes)
-		_, err = c.resolveModel(suspect, model, remainder)
-	}
-	return proof, err
+	added := suspect.Pairs.CompleteRules(table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not()), texts)
+	return explain.Proof{Assumptions: append(added, assumption.NewRules(texts...).ListMissing(damage)...)}
 }

@@ -32,6 +32,11 @@ func (e *evaluation) ListAssumptions() (texts []string) {
 func (e *evaluation) addFindings(findings []report.Finding) {
 	known := e.getKnowledge()
 	for _, found := range findings {
+		// The job reports a mistake that run and restart share as one finding.
+		if index := slices.IndexFunc(known.Findings, func(other report.Finding) bool { return other.CauseID == found.CauseID }); index >= 0 &&
+			getAssertion(found).IsSecondCrash && !getAssertion(known.Findings[index]).IsSecondCrash {
+			found.ID = known.Findings[index].ID
+		}
 		isCovering := func(other report.Finding) bool {
 			return other.ID == found.ID && (slices.Contains(other.Assumptions, assumption.None) ||
 				assumption.NewRules(e.ListAssumptions()...).ImpliesAll(found.Assumptions))
@@ -43,13 +48,13 @@ func (e *evaluation) addFindings(findings []report.Finding) {
 }
 
 // completeAssumptions adds the contribution without which the assumptions would leave a failure of suspect.
-func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) error {
+func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) {
 	if len(e.ListAssumptions()) == 0 || e.selector.isFixTrial() || e.getKnowledge().rejectsAllRules() {
-		return nil // The job has no finding of the program, or no rules accept it.
+		return // The job has no finding of the program, or no rules accept it.
 	}
-	proof, err := confirmer.CompleteAssumptions(suspect)
+	proof := confirmer.CompleteAssumptions(suspect)
 	if len(proof.Assumptions) == 0 {
-		return err
+		return
 	}
 	countMatches := func(found report.Finding) (count int) {
 		if slices.ContainsFunc(found.Orderings, func(o report.Ordering) bool { return slices.Contains(proof.Sources, o.First.Source) }) {
@@ -71,7 +76,6 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 		nearest.Assumptions = proof.Assumptions // No later item needs to complete them.
 		e.getKnowledge().Findings = append(e.getKnowledge().Findings, nearest)
 	}
-	return err
 }
 
 // encodeSummary returns the trace.ContractSummary, unless it is empty. It repeats the assumptions of the recorded

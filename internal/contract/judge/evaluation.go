@@ -193,8 +193,7 @@ func (e *evaluation) resolveSuspects(g *graph.Graph, suspects []confirm.Suspect)
 		e.workLimit = e.EvaluationWork + budget
 		isResolved, err := confirmer.ResolveSuspect(suspect)
 		if isResolved {
-			e.workLimit = e.EvaluationWork + budget
-			err = e.completeAssumptions(confirmer, suspect)
+			e.completeAssumptions(confirmer, suspect)
 		}
 		if err != nil {
 			return err

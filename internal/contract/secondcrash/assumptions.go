@@ -7,8 +7,12 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
 )
+
+// ruleLimit bounds the rounds of CompleteRules.
+const ruleLimit = 32
 
 // restartCall is the changes of one call of restart.
 type restartCall struct {
@@ -16,7 +20,7 @@ type restartCall struct {
 	isMade, hasEffect, lacksEffect guard.Guard
 }
 
-// listCalls returns the calls that change something, in program order, and the description of each.
+// listCalls returns the start and the calls that change something, in program order, and the description of each.
 func (e *Evaluation) listCalls() (calls []restartCall, operations []assumption.Operation) {
 	t, losses := e.Table, map[*changelog.Change][]loss{}
 	for _, current := range e.crash.losses {
@@ -47,7 +51,8 @@ func (e *Evaluation) listCalls() (calls []restartCall, operations []assumption.O
 		previous = change
 	}
 	e.assignOrdinals(calls, operations)
-	return calls, operations
+	calls = slices.Insert(calls, 0, restartCall{guard.True, guard.True, guard.False})
+	return calls, slices.Insert(operations, 0, assumption.Operation{Call: "start"})
 }
 
 // assignOrdinals sets the Ordinal of each operation that evidently has the same one after all first crashes.
@@ -63,23 +68,89 @@ func (e *Evaluation) assignOrdinals(calls []restartCall, operations []assumption
 	}
 }
 
-// FindRemainder returns the pairs of failing that the rules in texts leave, together with copies. Those are empty if the
-// rules leave no pair. Otherwise they extend the rules to the calls that differ only in numbers, such as ranks.
-func (e *Evaluation) FindRemainder(failing guard.Guard, texts []string) (remainder guard.Guard, copies []string) {
-	if _, answer := e.findPair(failing, e.testRules(texts)); answer == guard.Unsatisfiable {
-		return guard.False, nil
+// CompleteRules returns the rules that, with those in texts, leave no pair of failing, or else assumption.None. Each
+// remaining pair gives a rule, which is copied to the calls that differ only in numbers, such as ranks.
+func (e *Evaluation) CompleteRules(failing guard.Guard, texts []string) (added []string) {
+	calls, operations := e.listCalls()
+	isKill, templates := e.Table.And(e.listLosslessGuards()...), slices.Clip(texts)
+	for round := range ruleLimit {
+		remainder := e.Table.And(failing, e.testRules(calls, operations, slices.Concat(texts, added)))
+		pair, answer := e.findPair(remainder)
+		if answer == guard.Unsatisfiable {
+			return assumption.NewRules(texts...).ListMissing(added)
+		} else if answer == guard.Unknown {
+			break
+		}
+		if round > 0 { // The copies of texts usually suffice.
+			if kill, answer := e.findPair(remainder, isKill); answer == guard.Satisfiable {
+				pair = kill
+			}
+			rule, isFound := e.describeViolation(calls, operations, e.shrinkPair(pair, remainder))
+			if !isFound || slices.Contains(templates[len(texts):], rule) {
+				break
+			}
+			templates = append(templates, rule)
+		}
+		added = assumption.CopyRestartRules(templates, operations)
 	}
-	_, operations := e.listCalls()
-	copies = assumption.CopyRestartRules(texts, operations)
-	return e.Table.And(failing, e.testRules(slices.Concat(texts, copies))), copies
+	return []string{assumption.None}
+}
+
+// shrinkPair returns pair with the earliest second crash and the fewest losses with which it stays in failing.
+func (e *Evaluation) shrinkPair(pair persistence.Set, failing guard.Guard) persistence.Set {
+	tryRemoval := func(nodes []persistence.Node) bool {
+		smaller := slices.Clone(pair)
+		for _, node := range nodes {
+			smaller.Remove(node)
+		}
+		isFailing := slices.Equal(smaller, pair) || e.Table.Evaluate(failing, smaller)
+		if isFailing {
+			pair = smaller
+		}
+		return isFailing
+	}
+	for step := e.crash.steps - 1; step >= 0 && tryRemoval([]persistence.Node{e.crash.getStepNode(step)}); {
+		step--
+	}
+	losses := map[int][]persistence.Node{}
+	for _, current := range e.crash.losses {
+		losses[current.change.CallIndex] = append(losses[current.change.CallIndex], current.node)
+	}
+	for _, callIndex := range slices.Sorted(maps.Keys(losses)) {
+		tryRemoval(losses[callIndex])
+	}
+	return pair
+}
+
+// describeViolation returns the rule between the first call that is incomplete in pair and the last that has an effect.
+func (e *Evaluation) describeViolation(
+	calls []restartCall, operations []assumption.Operation, pair persistence.Set,
+) (text string, isFound bool) {
+	evaluator := e.Table.NewEvaluator()
+	evaluator.SetPair(pair.Contains)
+	required := slices.IndexFunc(calls, func(c restartCall) bool { return evaluator.EvaluateFormula(c.lacksEffect) })
+	if required < 0 {
+		return "", false
+	}
+	trigger := len(calls) - 1
+	for !evaluator.EvaluateFormula(calls[trigger].hasEffect) {
+		trigger--
+	}
+	first, second := operations[required], operations[trigger]
+	rule := assumption.Assumption{IsInRestart: true, Relation: assumption.Before}
+	rule.First = assumption.Operation{Call: first.Call, Path: assumption.EscapeLiteral(first.Path), Offset: first.Offset}
+	rule.Second = assumption.Operation{Call: second.Call, Path: assumption.EscapeLiteral(second.Path)}
+	if trigger == required {
+		rule.Relation, rule.Second = assumption.IsAtomic, assumption.Operation{}
+	} else if trigger < required {
+		rule.Relation, rule.First, rule.Second = assumption.AtomicWith, rule.Second, rule.First
+	}
+	return rule.String(), true
 }
 
 // testRules returns the condition that the second crash keeps the edges of the rules in texts.
-func (e *Evaluation) testRules(texts []string) guard.Guard {
+func (e *Evaluation) testRules(calls []restartCall, operations []assumption.Operation, texts []string) guard.Guard {
 	t, violations := e.Table, []guard.Guard(nil)
-	calls, operations := e.listCalls()
-	calls = slices.Insert(calls, 0, restartCall{guard.True, guard.True, guard.False})
-	operations = slices.Insert(operations, 0, assumption.Operation{Call: "start"})
 	for _, selected := range assumption.NewRules(texts...).SelectOperations(operations, true) {
 		// latestEffects has the effect of the latest trigger with each path.
 		lacksEarlier, latestEffects := guard.False, map[string]guard.Guard{}

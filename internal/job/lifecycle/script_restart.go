@@ -11,7 +11,6 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -206,7 +205,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	view := s.selectRanks(scenario, ranks)
 	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
 		s.addDamagedFiles(view, evaluation)
-		s.completeAssumptions(view, evaluation)
+		s.completeAssumptions(evaluation)
 		return
 	}
 	audited := evaluation.ListAuditedCrashes(auditedCrashLimit)
@@ -280,30 +279,19 @@ func (s *search) listRestartRules() (texts []string) {
 	return texts
 }
 
-// completeAssumptions reproduces the failing pairs that the assumptions leave, for as long as that adds some.
-// The contract graph decides about the rest. Without one, no rule accepts the findings.
-func (s *search) completeAssumptions(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
-	failing, isTried, costLimit := guard.False, map[string]bool{}, s.explorationCost+damagedFilesCost
+// completeAssumptions adds the rules for the failing pairs that were not reproduced, unless the contract graph gives them.
+func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
+	if len(s.result.Damage) == 0 || s.features == nil || s.graph.Trace.Execution.HasContractVerdict() {
+		return
+	}
+	failing := guard.False
 	for _, leaf := range evaluation.Leaves {
 		if leaf.Failure != nil {
 			failing = evaluation.Table.Or(failing, leaf.Guard)
 		}
 	}
-	for len(s.result.Damage) > 0 {
-		remainder, added := evaluation.FindRemainder(failing, s.listRestartRules())
-		crash, answer := evaluation.FindFirstCrash(remainder)
-		if answer != guard.Satisfiable || isTried[fmt.Sprint(crash)] || s.explorationCost > costLimit {
-			if answer != guard.Unsatisfiable {
-				added = []string{assumption.None}
-			}
-			if s.features != nil && !s.graph.Trace.Execution.HasContractVerdict() {
-				s.result.Damage[0].Assumptions = append(added, s.result.Damage[0].Assumptions...)
-			}
-			return
-		}
-		isTried[fmt.Sprint(crash)] = true
-		s.searchPlacements(crash, scenario)
-	}
+	first := &s.result.Damage[0]
+	first.Assumptions = append(evaluation.CompleteRules(failing, s.listRestartRules()), first.Assumptions...)
 }
 
 // searchPlacements restarts after crash in each placement of what the restart creates, and reports whether a second crash fails.
