@@ -13,11 +13,12 @@ import (
 // Effect is how much of a failed disk call has happened.
 type Effect uint8
 
-// The effects. PartialEffect writes DiskCall.GetPartialLength bytes.
+// The effects. PartialEffect writes DiskCall.GetPartialLength bytes. A sync with DroppedPages has the effect of ListDroppingWrites.
 const (
 	NoEffect Effect = iota
 	PartialEffect
 	WholeEffect
+	DroppedPages
 )
 
 // DiskCall is a call of a server on its disk, whether it succeeds or not.
@@ -26,7 +27,7 @@ type DiskCall struct {
 	// Op is 0 for a call that only reads.
 	Op   trace.Op
 	Path string
-	// Offset and Length are those of the data of a write.
+	// Offset and Length are those of the data of a write, or of the range of a sync.
 	Offset int64
 	Length int
 }
@@ -43,7 +44,7 @@ func (c DiskCall) GetPartialLength() int {
 }
 
 // listErrors returns the ways in which c can fail. A sync that fails after its effect only has fewer crash states.
-func (c DiskCall) listErrors(position int) (faults []Fault) {
+func (c DiskCall) listErrors(position int, followsWrite bool) (faults []Fault) {
 	addFault := func(errno syscall.Errno, effect Effect) {
 		faults = append(faults, Fault{Kind: IOError, Process: c.Server, Position: position, Errno: errno, Effect: effect})
 	}
@@ -58,6 +59,8 @@ func (c DiskCall) listErrors(position int) (faults []Fault) {
 	}
 	if !c.Op.IsSync() {
 		addFault(syscall.EIO, WholeEffect)
+	} else if followsWrite {
+		addFault(syscall.EIO, DroppedPages)
 	}
 	return faults
 }
@@ -68,6 +71,8 @@ func (c DiskCall) DescribeError(fault Fault, serverName string) string {
 	if c.Op != 0 {
 		name = c.Op.String()
 	}
-	suffix := map[Effect]string{PartialEffect: " after some of its sectors", WholeEffect: " although it took effect"}[fault.Effect]
+	suffix := map[Effect]string{
+		PartialEffect: " after some of its sectors", WholeEffect: " although it took effect", DroppedPages: " and drops the dirty pages",
+	}[fault.Effect]
 	return fmt.Sprintf("%s on %s returns %s%s", strings.TrimSpace(name+" "+c.Path), serverName, unix.ErrnoName(fault.Errno), suffix)
 }

@@ -150,6 +150,9 @@ func TestEachDiskCallFails(t *testing.T) {
 			mark := recorded.FindFault()
 			next := recorded.Events[mark+1]
 			hasEffect := next.Process == recorded.Events[mark].Process && next.Op == call.Op && next.Path == call.Path
+			if fault.Effect == recorder.DroppedPages {
+				continue
+			}
 			// The only write across a sector boundary starts 96 bytes before it.
 			if expectedLength := map[recorder.Effect]int{recorder.PartialEffect: 96, recorder.WholeEffect: call.Length}; hasEffect !=
 				(fault.Effect != recorder.NoEffect) || hasEffect && len(next.Data) != expectedLength[fault.Effect] {
@@ -164,6 +167,27 @@ func TestEachDiskCallFails(t *testing.T) {
 			t.Errorf("%d disk calls have failed, expected %d", len(failedPositions), expectedCount)
 		}
 	})
+}
+
+func TestFailedSyncDropsTheDirtyPagesOfItsFile(t *testing.T) {
+	t.Parallel()
+	for model, expected := range map[string]string{"ext4-ordered": "old\x00\x00\x00", "ext4-journal": ""} {
+		newEvent := func(op trace.Op, path, data string) trace.Event {
+			return trace.Event{Op: op, Path: path, Data: []byte(data), Call: trace.None, Site: trace.None}
+		}
+		prefix := &trace.Trace{Servers: []trace.Server{{Name: "s", Model: model, SectorSize: 512}}, Processes: []string{"s"}}
+		prefix.Events = []trace.Event{
+			newEvent(trace.Create, "/a", ""), newEvent(trace.Create, "/b", ""), newEvent(trace.Write, "/a", "old"), newEvent(trace.Fsync, "/a", ""),
+			newEvent(trace.Write, "/a", "longer"), newEvent(trace.Write, "/b", "other"),
+		}
+		var actual string
+		for _, write := range testutil.RequireValue(recorder.ListDroppingWrites(prefix, 0, []trace.Event{newEvent(trace.Fdatasync, "/a", "")}))(t) {
+			actual += string(write.Data)
+		}
+		if actual != expected {
+			t.Errorf("on %s, the writes have %q, expected %q", model, actual, expected)
+		}
+	}
 }
 
 func TestRankIsKilledAfterEachNumberOfRequests(t *testing.T) {

@@ -7,6 +7,8 @@
 //     With several ranks, it is also killed after those have overtaken each of its responses.
 //   - Each disk call returns an error, after no effect, a part of it or all of it.
 //   - A rank is killed before each of its requests and collective calls.
+//
+// An execution with a fault in turn determines its variants; see RecordVariants.
 package recorder
 
 import (
@@ -27,8 +29,8 @@ const (
 	AllKinds      = ServerRestart + "," + IOError + "," + RankKill
 )
 
-// ServerLoss is the ServerRestart that never ends: a crash also destroys a server's disk.
-const ServerLoss = "server-loss"
+// The kinds of variants. In a ServerLoss, a crash also destroys a server's disk. A PausedRestart has a Pause.
+const ServerLoss, PausedRestart = "server-loss", "paused-restart"
 
 // Fault is one fault at one position of the baseline. The zero value is none.
 type Fault struct {
@@ -42,6 +44,9 @@ type Fault struct {
 	// Image is the disk of a restarted server. If it is nil, the event at Position is a response that never arrives: the server
 	// first serves the other ranks, and is then killed.
 	Image *CrashImage
+	// HasPauses selects the restart for Execution.Pauses, unless it has a Pause.
+	HasPauses bool
+	Pause     Pause
 
 	// Errno and Effect describe a failed disk call.
 	Errno  syscall.Errno
@@ -50,6 +55,8 @@ type Fault struct {
 
 // Execution is a recording with at most one fault.
 type Execution struct {
+	// Kind is that of the fault or of the variant.
+	Kind  string
 	Trace *trace.Trace
 	// DiskCalls and SendCounts cover the run of the first job, without the setup. SendCounts has the number of requests
 	// and collective calls of each rank.
@@ -57,6 +64,8 @@ type Execution struct {
 	SendCounts []int
 	// ExpendableServers is record.Job.ExpendableServers.
 	ExpendableServers []int
+	// Pauses are those during which another rank can run.
+	Pauses []Pause
 }
 
 // RecordFunction records a job on new servers. Its first call must be that for the baseline, with the zero Fault.
@@ -102,8 +111,10 @@ type FaultList struct {
 // ListFaults returns the faults of the given kinds.
 func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error) {
 	if slices.Contains(kinds, IOError) {
+		hasWritten := map[int]bool{}
 		for position, call := range baseline.DiskCalls {
-			list.Faults = append(list.Faults, call.listErrors(position)...)
+			hasWritten[call.Server] = hasWritten[call.Server] || call.Op == trace.Write
+			list.Faults = append(list.Faults, call.listErrors(position, hasWritten[call.Server])...)
 		}
 	}
 	for server := 0; err == nil && slices.Contains(kinds, ServerRestart) && server < len(baseline.Trace.Servers); server++ {
@@ -112,8 +123,8 @@ func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error)
 	if slices.Contains(kinds, ServerRestart) && len(baseline.SendCounts) > 1 {
 		list.addLostResponses(baseline.Trace)
 	}
-	for index := 0; slices.Contains(kinds, ServerRestart) && index < len(baseline.ExpendableServers); index++ {
-		list.Faults = append(list.Faults, Fault{Kind: ServerLoss, Process: baseline.ExpendableServers[index]})
+	if slices.Contains(kinds, ServerRestart) && len(baseline.ExpendableServers) > 0 {
+		list.Faults = append(list.Faults, Fault{Kind: ServerLoss})
 	}
 	for rank := 0; slices.Contains(kinds, RankKill) && rank < len(baseline.SendCounts); rank++ {
 		for position := range baseline.SendCounts[rank] {

@@ -19,21 +19,36 @@ type serverHistory struct {
 	builder *image.Builder
 }
 
-// projectServer returns the trace of one server up to the next job, in which marks replace the messages. For each
-// position, isSeparated tells whether anything but a disk call of the server lies between it and the previous one.
-func projectServer(t *trace.Trace, server int) (projected *trace.Trace, isSeparated []bool) {
+func newServerHistory(projected *trace.Trace) (*serverHistory, error) {
+	graph, err := persistence.Build(projected)
+	if err != nil {
+		return nil, err
+	}
+	return &serverHistory{graph, image.NewBuilder(graph)}, nil
+}
+
+func projectEvent(event trace.Event) trace.Event {
+	if event.Process, event.Call, event.Site = 0, trace.None, trace.None; !event.Op.IsDiskCall() {
+		event.Op, event.Name = trace.Mark, event.Op.String()
+	}
+	return event
+}
+
+// projectServer returns the trace of one server up to the next job, in which marks replace the messages. Its first
+// startCount events are the calls of the setup after the last Syncfs, such as those of the server's start, which a restart
+// can lose. For each later position, isSeparated tells whether anything but a disk call of the server lies between it
+// and the previous one.
+func projectServer(t *trace.Trace, server int) (projected *trace.Trace, startCount int, isSeparated []bool) {
 	projected = &trace.Trace{Servers: t.Servers[server : server+1], Processes: t.Processes[server : server+1]}
-	projectEvent := func(event trace.Event) trace.Event {
-		if event.Process, event.Call, event.Site = 0, trace.None, trace.None; !event.Op.IsDiskCall() {
-			event.Op = trace.Mark
-		}
-		return event
-	}
 	for _, event := range t.Setup {
-		if int(event.Process) == server {
-			projected.Setup = append(projected.Setup, projectEvent(event))
+		if int(event.Process) != server {
+			continue
+		}
+		if projected.Events = append(projected.Events, projectEvent(event)); event.Op == trace.Syncfs {
+			projected.Setup, projected.Events = append(projected.Setup, projected.Events...), nil
 		}
 	}
+	startCount = len(projected.Events)
 	hasOtherEvent := true
 	for _, event := range t.Events {
 		if event.IsFaultMark(trace.NextJob) {
@@ -44,33 +59,38 @@ func projectServer(t *trace.Trace, server int) (projected *trace.Trace, isSepara
 		}
 		hasOtherEvent = int(event.Process) != server || !event.Op.IsDiskCall()
 	}
-	return projected, append(isSeparated, true)
+	return projected, startCount, append(isSeparated, true)
 }
 
 // addRestarts omits a restart that no other process can tell from an earlier one: it has the same image, and only disk
 // calls of the server lie between them. A kill comes first, because more crash states follow it.
 func (l *FaultList) addRestarts(t *trace.Trace, server int) error {
-	projected, isSeparated := projectServer(t, server)
-	if len(projected.Events) == 0 {
+	projected, startCount, isSeparated := projectServer(t, server)
+	if len(projected.Events) == startCount {
 		return nil
 	}
-	graph, err := persistence.Build(projected)
+	history, err := newServerHistory(projected)
 	if err != nil {
 		return err
 	}
-	history := &serverHistory{graph, image.NewBuilder(graph)}
 	isListed := map[digest.Hash]bool{}
-	for position := range len(projected.Events) + 1 {
+	for position := range isSeparated {
 		if isSeparated[position] {
 			clear(isListed)
 		}
-		states, isComplete := history.listStates(position)
+		eventCount := startCount + position
+		states, isComplete := history.listStates(eventCount)
 		l.IsBounded = l.IsBounded || !isComplete
+		// A rank is paused where the server has just answered, and loses all that it can.
+		var pausedHash digest.Hash
+		if position > 0 && projected.Events[eventCount-1].Name == trace.Send.String() {
+			pausedHash = history.builder.Hash(slices.MinFunc(states, func(a, b persistence.Set) int { return a.CountNodes() - b.CountNodes() }))
+		}
 		for index, state := range states {
 			hash, isKill := history.builder.Hash(state), index == 0
-			if !isListed[hash] || isKill && !projected.Events[position-1].Op.IsSync() {
+			if !isListed[hash] || isKill && !projected.Events[eventCount-1].Op.IsSync() {
 				crashed := &CrashImage{history: history, state: state, executed: states[0], IsKill: isKill}
-				l.Faults = append(l.Faults, Fault{Kind: ServerRestart, Process: server, Position: position, Image: crashed})
+				l.Faults = append(l.Faults, Fault{Kind: ServerRestart, Process: server, Position: position, Image: crashed, HasPauses: hash == pausedHash})
 			}
 			isListed[hash] = true
 		}

@@ -20,7 +20,7 @@ func (e *Execution) ComputeSignature() xxh3.Uint128 {
 		}
 	}
 	for _, event := range e.Trace.Events {
-		if event.IsFaultMark(trace.DiskError) {
+		if event.IsFaultMark(trace.DiskError, trace.ServerKill, trace.PowerLoss) {
 			event.Data = nil
 		}
 		appendFields(event.Path, event.NewPath, event.Name, event.Data, int64(event.Op), int64(event.Process), int64(event.Message),

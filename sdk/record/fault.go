@@ -38,7 +38,8 @@ type faultInjector struct {
 	// hasHappened is whether the trace has the mark of the fault.
 	hasHappened, hasRestarted, isInNextJob bool
 	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
-	exchangeLimit int
+	exchangeLimit    int
+	pauseDescription string
 }
 
 // searchFaults calls search with a function that records job in this process. payloads is nil unless the job has run before.
@@ -62,7 +63,11 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		if fault.Kind == "" {
 			exchangeLimit = exchangeLimitFactor*r.profile.exchangeCount + exchangeLimitMargin
 		}
-		r.fault.execution.ExpendableServers = job.ExpendableServers
+		r.fault.execution.Kind, r.fault.execution.ExpendableServers = fault.Kind, job.ExpendableServers
+		if fault.Pause != (faults.Pause{}) {
+			r.fault.execution.Kind = faults.PausedRestart
+			faults.ExtendDescription(&r.trace, r.fault.pauseDescription)
+		}
 		r.removeFailedCalls()
 		r.trace.Workload = job.Workload
 		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.
@@ -80,10 +85,7 @@ func (r *recorder) runJobWithFault(ctx context.Context, job Job) error {
 		return nil
 	case err != nil && r.fault.hasHappened:
 		return fmt.Errorf("if %s: %w", r.trace.Execution.Description, err)
-	case err == nil && r.fault.Kind == faults.ServerLoss:
-		description := r.beginFault("the crash destroys "+r.trace.Servers[r.fault.Process].Name, trace.None)
-		r.addFaultMark(int32(r.fault.Process), trace.None, trace.ServerLoss, description)
-	case err == nil && r.fault.Kind != "" && !r.fault.hasHappened:
+	case err == nil && r.fault.Kind != "" && r.fault.Kind != faults.ServerLoss && !r.fault.hasHappened:
 		return errors.New("the job is not deterministic: an execution has not reached the position of its fault")
 	}
 	return err
@@ -96,12 +98,17 @@ func (r *recorder) addFaultMark(process, call int32, name, description string) {
 
 // beginFault notes the description of the fault, with the client call in progress, and returns it.
 func (r *recorder) beginFault(description string, call int32) string {
-	if call != trace.None {
-		site := r.trace.Sites[r.trace.Calls[call].Site]
-		description += fmt.Sprintf(", in the %s at %s:%d", r.trace.Calls[call].Name, site.File, site.Line)
+	r.fault.hasHappened, r.trace.Execution.Description = true, description+r.describeCall(",", call)
+	return r.trace.Execution.Description
+}
+
+// describeCall returns the empty string if call is trace.None.
+func (r *recorder) describeCall(prefix string, call int32) string {
+	if call == trace.None {
+		return ""
 	}
-	r.fault.hasHappened, r.trace.Execution.Description = true, description
-	return description
+	site := r.trace.Sites[r.trace.Calls[call].Site]
+	return fmt.Sprintf("%s in the %s at %s:%d", prefix, r.trace.Calls[call].Name, site.File, site.Line)
 }
 
 // IsInFaultSearch reports whether rank belongs to an execution with a fault, or to the baseline of one.

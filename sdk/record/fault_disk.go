@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	faults "lakemoor.example/crashcut/internal/recorder"
@@ -25,9 +26,36 @@ func (r *recorder) newErrorInjector(server int) errorInjector {
 		traced := r.endpoints[server].inProcess
 		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), r.getTask(traced.current.id).call)
 		mark := diskEvent{Op: trace.Mark, Offset: trace.FaultOffset, Name: trace.DiskError, Data: []byte(description), Site: findDiskCaller()}
-		traced.addAction(serverAction{Kind: diskAction, Events: []diskEvent{mark}})
-		return f.Effect, disk.WrapError("access", call.Path, f.Errno)
+		events, effect := []diskEvent{mark}, f.Effect
+		if effect == faults.DroppedPages {
+			events, effect = append(events, r.dropPages(call, mark.Site)...), faults.NoEffect
+		}
+		traced.addAction(serverAction{Kind: diskAction, Events: events})
+		return effect, disk.WrapError("access", call.Path, f.Errno)
 	}
+}
+
+// dropPages makes and returns the writes of faults.ListDroppingWrites. A concurrent sync would report the error too, so there
+// are none during one.
+func (r *recorder) dropPages(sync *faults.DiskCall, site Site) (events []diskEvent) {
+	traced := r.endpoints[sync.Server].inProcess
+	if slices.ContainsFunc(traced.suspended, func(task *serverTask) bool { return task.isSyncing }) {
+		return nil
+	}
+	var pending []trace.Event
+	for _, action := range traced.actions {
+		for _, e := range action.Events {
+			pending = append(pending, trace.Event{Op: e.Op, Path: e.Path, NewPath: e.NewPath, Name: e.Name, Offset: e.Offset, Length: e.Length, Data: e.Data})
+		}
+	}
+	pending = append(pending, trace.Event{Op: sync.Op, Path: sync.Path, Offset: sync.Offset, Length: int64(sync.Length)})
+	writes, _ := faults.ListDroppingWrites(&r.trace, sync.Server, pending) // The sync of a missing file is invalid, and has no pages.
+	for _, write := range writes {
+		if traced.disk.Disk.WriteAt(write.Path, write.Data, write.Offset) == nil {
+			events = append(events, diskEvent{Op: trace.Write, Path: write.Path, Offset: write.Offset, Data: write.Data, Site: site})
+		}
+	}
+	return events
 }
 
 // findDiskCaller returns the innermost line on the stack that is neither in this package nor in a wrapper of a disk.
@@ -44,7 +72,7 @@ func (d *tracedDisk) injectWriteError(event *diskEvent, call *func() error) erro
 	if d.injectError == nil {
 		return nil
 	}
-	described := &faults.DiskCall{Op: event.Op, Path: event.Path, Offset: event.Offset, Length: len(event.Data)}
+	described := &faults.DiskCall{Op: event.Op, Path: event.Path, Offset: event.Offset, Length: max(len(event.Data), int(event.Length))}
 	effect, err := d.injectError(described)
 	switch effect {
 	case faults.NoEffect:
@@ -53,7 +81,7 @@ func (d *tracedDisk) injectWriteError(event *diskEvent, call *func() error) erro
 		event.Data = event.Data[:described.GetPartialLength()]
 		path, data, offset := event.Path, event.Data, event.Offset
 		*call = func() error { return d.Disk.WriteAt(path, data, offset) }
-	case faults.WholeEffect:
+	default:
 	}
 	return err
 }

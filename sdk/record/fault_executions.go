@@ -23,23 +23,24 @@ func (s *executionSet) addFaultExecutions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if limit := trace.MaxStoredExecutionCount - len(s.executions) - 1; len(list.Faults) > limit {
-			return fmt.Errorf("the job has %d faults, expected at most %d; shorten it, or select fewer kinds", len(list.Faults), limit)
-		}
 		s.appendExecution(baseline.Trace)
 		first := &s.executions[0].Execution
 		first.Coverage = append(first.Coverage,
 			trace.ScheduleCoverage{Kind: trace.FaultFreeExecutions, Text: "executions without a fault", Count: len(s.executions)})
-		for index, fault := range list.Faults {
-			execution, err := record(fault)
-			if err != nil {
-				return err
+		for _, fault := range list.Faults {
+			for execution, err := range faults.RecordVariants(record, fault) {
+				if err != nil {
+					return err
+				}
+				if len(s.executions)+1 > trace.MaxStoredExecutionCount || len(list.Faults) > trace.MaxStoredExecutionCount {
+					return fmt.Errorf("the job has over %d executions with a fault; shorten it, or select fewer kinds", trace.MaxStoredExecutionCount)
+				}
+				for _, entry := range list.ListCoverage(execution) {
+					execution.Trace.Execution.Coverage = append(execution.Trace.Execution.Coverage,
+						trace.ScheduleCoverage{Kind: string(entry.Kind), Text: entry.Text, Count: int(entry.Count)})
+				}
+				s.appendExecution(execution.Trace)
 			}
-			for _, entry := range list.ListCoverage(index, index+1) {
-				execution.Trace.Execution.Coverage = append(execution.Trace.Execution.Coverage,
-					trace.ScheduleCoverage{Kind: string(entry.Kind), Text: entry.Text, Count: int(entry.Count)})
-			}
-			s.appendExecution(execution.Trace)
 		}
 		return nil
 	})

@@ -27,6 +27,10 @@ type rankFaultState struct {
 	// The rank has waited waitCount times in the operation waitingOperationID, since waitStartTime.
 	waitingOperationID, waitCount int
 	waitStartTime                 time.Duration
+	// requestNumber is that of faults.Pause.
+	requestNumber int
+	// pausedCalls are those in which the rank has counted a request.
+	pausedCalls []int32
 }
 
 // runFunction calls function, and returns nil if the rank is killed. After a fault, a panic is the rank's error.
@@ -67,6 +71,9 @@ func (t *tracedRank) interceptSends(requests []wire.Request) error {
 	if r.fault == nil || r.isSetup || r.fault.isInNextJob || t.isKilled {
 		return t.unwindIfKilled()
 	}
+	if len(requests) > 0 && r.fault.HasPauses && (r.isAfterFault() || r.isRestartDue(r.fault.Process)) {
+		t.pauseIfDue()
+	}
 	sendCount := &r.fault.execution.SendCounts[t.index]
 	remainingCount := r.fault.Position - *sendCount
 	*sendCount += max(1, len(requests))
@@ -83,6 +90,31 @@ func (t *tracedRank) interceptSends(requests []wire.Request) error {
 		t.isKilled = true // A batch system would end the job.
 	}
 	return t.unwindIfKilled()
+}
+
+// pauseDuration exceeds connectionTimeout, and the time that the other ranks of a short workload need.
+const pauseDuration = 250 * time.Millisecond
+
+// pauseIfDue pauses the rank before the exchange that the fault names. An execution without a pause lists those that matter.
+func (t *tracedRank) pauseIfDue() {
+	r := t.recorder
+	if call := t.getCurrentCall(); !slices.Contains(t.pausedCalls, call) {
+		if len(t.pausedCalls) == faults.PausedCallCount {
+			return
+		}
+		t.pausedCalls = append(t.pausedCalls, call)
+	}
+	t.requestNumber++
+	canRun := func(other *tracedRank) bool {
+		return other != t && !other.hasReturned && (r.gather == nil || !slices.Contains(r.gather.arrivals, other))
+	}
+	switch pause := (faults.Pause{Rank: t.index, RequestNumber: t.requestNumber}); {
+	case pause == r.fault.Pause:
+		r.fault.pauseDescription = fmt.Sprintf("rank %d is paused%s", t.index, r.describeCall("", t.getCurrentCall()))
+		t.Sleep(pauseDuration)
+	case slices.ContainsFunc(r.ranks, canRun):
+		r.fault.execution.Pauses = append(r.fault.execution.Pauses, pause)
+	}
 }
 
 // isPolling counts an operation, and reports whether the ranks have made far more than the baseline has exchanges.

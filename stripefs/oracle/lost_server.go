@@ -86,9 +86,10 @@ func (c survivingContext) SpawnForEachName(phase, keyPrefix string, server int, 
 // buildLostServerProgram requires legal data from the survivors of a crash that destroys lostServer. Recovery omits
 // the repairs that need that server, so a copy that only they would complete is found.
 func buildLostServerProgram(t trace.Indexed, lostServer int) (task.Program, error) {
-	h, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
-	if err != nil {
-		return task.Program{}, err
+	h := newHistory(t, commitContract)
+	h.resolveFailedCalls(uint64(stripefs.RootID), true)
+	if err := h.indexCalls(uint64(stripefs.RootID)); err != nil { // The execution without the loss reports that.
+		return stripefs.GetRecoveryProgram(), nil
 	}
 	program, repairs := stripefs.GetRecoveryProgram(), stripefs.GetRecoveryPhases()
 	for index, phase := range program.Recovery {
