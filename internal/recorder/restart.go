@@ -35,8 +35,8 @@ func projectEvent(event trace.Event) trace.Event {
 }
 
 // projectServer returns the trace of one server up to the next job, in which marks replace the messages. Its first
-// startCount events are the calls of the setup after the last Syncfs, such as those of the server's start, which a restart
-// can lose. For each later position, isSeparated tells whether anything but a disk call of the server lies between it
+// startCount events are those of the setup after its last client call and Syncfs, such as the server's start. A restart
+// can lose them. For each later position, isSeparated tells whether anything but a disk call of the server lies between it
 // and the previous one.
 func projectServer(t *trace.Trace, server int) (projected *trace.Trace, startCount int, isSeparated []bool) {
 	projected = &trace.Trace{Servers: t.Servers[server : server+1], Processes: t.Processes[server : server+1]}
@@ -44,7 +44,7 @@ func projectServer(t *trace.Trace, server int) (projected *trace.Trace, startCou
 		if int(event.Process) != server {
 			continue
 		}
-		if projected.Events = append(projected.Events, projectEvent(event)); event.Op == trace.Syncfs {
+		if projected.Events = append(projected.Events, projectEvent(event)); event.Op == trace.Syncfs || event.Call != trace.None {
 			projected.Setup, projected.Events = append(projected.Setup, projected.Events...), nil
 		}
 	}
