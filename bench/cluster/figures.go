@@ -24,21 +24,6 @@ func measureNights(ctx context.Context, b *benchmark, traces []inputFile) error 
 	return b.checkJobs(m.jobs, true)
 }
 
-func measureSkew(ctx context.Context, b *benchmark, traces []inputFile) (violations error) {
-	b.developerCount = 1
-	for index := range traces {
-		m, err := b.runBatch(ctx, traces[index:index+1], 1, nil, nil)
-		if err != nil {
-			return err
-		}
-		b.printMeasurement(m)
-		violations = errors.Join(violations, b.checkJobs(m.jobs, false))
-		b.printLine("skew: %s took %.2f times its work divided by %d cores", traces[index].Path,
-			m.wallSeconds*float64(m.slotCount)/m.sumStatistics().CPUSeconds, m.slotCount)
-	}
-	return violations
-}
-
 // measureDuplicates takes the number of distinct images from the shards of the shared table. That number
 // is exact only if no shard dies or evicts during the run.
 func measureDuplicates(ctx context.Context, b *benchmark, traces []inputFile) (violations error) {

@@ -75,7 +75,6 @@ results of an earlier one, but the caches are cold only in the first run on a cl
 		return command
 	}
 	addCommand("nights DIR...", "Time all traces at once, from the first upload to the last report", measureNights)
-	addCommand("skew FILE...", "Compare the time of each trace alone with its work divided by the cores", measureSkew)
 	addCommand("duplicates DIR...", "Count the explicit engine's duplicate replays with the shared table on and off", measureDuplicates)
 
 	var workerCounts []int
