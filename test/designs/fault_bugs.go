@@ -94,7 +94,7 @@ var faultBugs = []mutants.Mutant{
 		Edits: []overlay.Edit{{
 			File: "stripefs/backup_images.go", Function: "restoreImages", Old: "func() error { return s.disk.Syncfs() },",
 		}},
-		Expected: mutants.FilesystemFinding, Title: "recovery .* if a metadata server restarts",
+		Expected: mutants.FilesystemFinding, Title: "task returned an error if a metadata server restarts",
 	},
 	{
 		Name: "size-acknowledged-before-backup", Description: "a write returns before the backup has its size, which a restart then undoes",
@@ -135,5 +135,36 @@ var faultBugs = []mutants.Mutant{
 			New: "s.session.SyncDirectory(directory); err != nil { return errors.Join(err, removeStep(s.session, s.step.getDirectory(directory)))",
 		}},
 		Expected: mutants.CheckpointFinding, Title: "(checkpoint corrupt|restore failed) if fsync_dir fails in .*commitStep",
+	},
+}
+
+// laterFaultBugs were written with knowledge of the fault search, to test whether its extensions find more than faultBugs.
+var laterFaultBugs = []mutants.Mutant{
+	{
+		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
+		Edits: []overlay.Edit{{
+			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "in.Name)); ignoreNotFound(err) != nil", New: "in.Name)); err != nil",
+		}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a disk .* fails in .*(retireIntent|syncDirectory)",
+	},
+	{
+		Name: "name-locks-not-restored", Description: "a metadata server that restarts during a move lets other clients use both names",
+		Edits:    []overlay.Edit{{File: objectsFile, Old: "range object.LockedNames {", New: "range object.LockedNames[:0] {"}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
+	},
+	{
+		Name: "size-lock-not-restored", Description: "a metadata server that restarts during a truncate accepts a write that its trim then cuts",
+		Edits:    []overlay.Edit{{File: objectsFile, Old: "= object.IsTruncating, object.PeakSize", New: "= false, object.PeakSize"}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
+	},
+	{
+		Name: "superseded-backup-accepted", Description: "a client uses a response whose change another client's repair has undone",
+		Edits:    []overlay.Edit{{File: "stripefs/activation.go", Old: "reply.Status = supersededStatus"}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
+	},
+	{
+		Name: "range-sync-drops-size-error", Description: "the result of a range's sync replaces the error of the size's sync",
+		Edits:    []overlay.Edit{{File: "stripefs/sync_range.go", Old: "_, err = c.callMetadata(", New: "_, _ = c.callMetadata("}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a disk .* fails in .*",
 	},
 }

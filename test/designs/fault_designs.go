@@ -13,13 +13,13 @@ const (
 	restartableFile   = "stripefs/restartable_server.go"
 )
 
-// ListFaultBuilds returns five correct designs and twenty bugs of error paths, retries and mirrors. They name no
+// ListFaultBuilds returns correct designs, and bugs of error paths, retries and mirrors. They name no
 // workload, because the quick suite must judge them. The Title of a bug must match one of its findings.
 func ListFaultBuilds() (builds []mutants.Mutant) {
 	for _, design := range []Design{stopOnSyncError, writeRetry, synchronousTrims, checkpointRewrite, chainedMirroring} {
 		builds = append(builds, design.ListBuilds()...)
 	}
-	return slices.Concat(builds, faultBugs)
+	return slices.Concat(builds, faultBugs, laterFaultBugs)
 }
 
 var stopOnSyncError = Design{
