@@ -20,6 +20,7 @@ var faultBugs = []mutants.Mutant{
 		Edits: []overlay.Edit{{
 			File: "stripefs/boot.go", Function: "storeRecord", Old: "if err := s.disk.Fsync(formatPath); err != nil { return err }",
 		}},
+		Workload: "faults-append-and-sync",
 		Expected: mutants.FilesystemFinding, Title: ".* if a (storage|metadata) server restarts",
 	},
 	{
@@ -53,6 +54,7 @@ var faultBugs = []mutants.Mutant{
 	{
 		Name: "write-verifier-unchecked", Description: "a write is not resent if another client has met the restart between its data and its size",
 		Edits:    []overlay.Edit{{File: restartableFile, Old: "&& s.hasRestartedSince(envelope.Accesses)", New: "&& false"}},
+		Workload: "faults-racing-writes",
 		Expected: mutants.FilesystemFinding, Title: ".* if a (storage server restarts|disk f(data)?sync fails in .*storageServer.*)",
 	},
 	{
@@ -87,6 +89,7 @@ var faultBugs = []mutants.Mutant{
 	{
 		Name: "late-activation-trims", Description: "the second of two clients that repair a server repeats the trims after it has served writes",
 		Edits:    []overlay.Edit{{File: "stripefs/activation.go", Old: "if s.isActive || s.isActivating {", New: "if s.isActivating {"}},
+		Workload: "faults-racing-writes-after-truncate",
 		Expected: mutants.FilesystemFinding, Title: ".* if a (storage server restarts|disk f(data)?sync fails in .*storageServer.*)",
 	},
 	{
@@ -140,6 +143,12 @@ var faultBugs = []mutants.Mutant{
 
 // laterFaultBugs were written with knowledge of the fault search, to test whether its extensions find more than faultBugs.
 var laterFaultBugs = []mutants.Mutant{
+	{
+		Name: "sync-retried-after-error", Description: "a second sync succeeds, although the first one has failed and dropped the dirty pages",
+		Edits:    []overlay.Edit{{File: restartableFile, Function: "executeOnStorage", Old: "s.discardBoot()"}},
+		Workload: "faults-append-and-sync",
+		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk .* fails in .*syncChunk",
+	},
 	{
 		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
 		Edits: []overlay.Edit{{

@@ -2,9 +2,12 @@ package designs
 
 import (
 	"flag"
-	"slices"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/input/suite"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/mutants"
 	"lakemoor.example/crashcut/test/mutants/overlay"
@@ -29,20 +32,49 @@ func TestQuickSuiteJudgesFaultBuilds(t *testing.T) {
 	}
 	for _, build := range ListFaultBuilds() {
 		t.Run(build.Name, func(t *testing.T) {
-			result := runCheck(t, build, "--suite", "quick", "--fail-fast")[0]
-			if build.Expected == mutants.Passed {
-				if result.Status != report.Complete || len(result.Findings)+len(result.Unexplorable) > 0 {
-					t.Errorf("the job is %s with the findings %+v and the unexplorable states %+v, expected a pass",
-						result.Status, result.Findings, result.Unexplorable)
-				}
-				return
-			}
-			isExpected := func(finding report.Finding) bool {
-				return finding.Layer == string(build.Expected) && build.HasExpectedCause(finding.Title, "")
-			}
-			if !slices.ContainsFunc(result.Findings, isExpected) {
-				t.Errorf("the findings are %+v, expected one of the layer %s that matches %q", result.Findings, build.Expected, build.Title)
+			result := runCheck(t, build, "--suite", suite.Quick, "--fail-fast")[0]
+			if build.Expected != mutants.Passed {
+				requireExpectedFinding(t, build, result.Findings)
+			} else if result.Status != report.Complete || len(result.Findings)+len(result.Unexplorable) > 0 {
+				t.Errorf("the job is %s with the findings %+v and the unexplorable states %+v, expected a pass",
+					result.Status, result.Findings, result.Unexplorable)
 			}
 		})
 	}
+}
+
+func TestFaultWorkloadsFindFormerMisses(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles targets")
+	}
+	scripts, workloads := map[string]string{}, suite.GetFaultSuite(suite.Quick)
+	for index := range workloads.GetWorkloadCount() {
+		workload := workloads.GetWorkload(index)
+		scripts[workload.Name] = workload.Script
+	}
+	for _, bug := range ListFaultBuilds() {
+		if bug.Workload == "" {
+			continue
+		}
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			scriptPath := filepath.Join(t.TempDir(), bug.Workload+".star")
+			if err := os.WriteFile(scriptPath, []byte(scripts[bug.Workload]), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			result := runCheck(t, bug, "-j", "1", "--faults", recorder.AllKinds, "--fail-fast", scriptPath)[0]
+			requireExpectedFinding(t, bug, result.Findings)
+		})
+	}
+}
+
+func requireExpectedFinding(t *testing.T, bug mutants.Mutant, findings []report.Finding) {
+	var causes []string
+	for _, finding := range findings {
+		if finding.Layer == string(bug.Expected) && bug.HasExpectedCause(finding.Title, "") {
+			return
+		}
+		causes = append(causes, finding.Layer+": "+finding.Title)
+	}
+	t.Errorf("the findings are %q, expected one of the layer %s that matches %q", causes, bug.Expected, bug.Title)
 }

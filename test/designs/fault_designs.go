@@ -13,8 +13,8 @@ const (
 	restartableFile   = "stripefs/restartable_server.go"
 )
 
-// ListFaultBuilds returns correct designs, and bugs of error paths, retries and mirrors. They name no
-// workload, because the quick suite must judge them. The Title of a bug must match one of its findings.
+// ListFaultBuilds returns correct designs, and bugs of error paths, retries and mirrors, for the quick suite.
+// The Title of a bug must match one of its findings. One that the suite once missed has a Workload of suite.GetFaultSuite.
 func ListFaultBuilds() (builds []mutants.Mutant) {
 	for _, design := range []Design{stopOnSyncError, writeRetry, synchronousTrims, checkpointRewrite, chainedMirroring} {
 		builds = append(builds, design.ListBuilds()...)
@@ -130,6 +130,7 @@ var chainedMirroring = Design{
 			File: chainedMirrorFile, Function: "changeCopies", Old: "err := c.callServers(mirrored)",
 			New: "err := c.callServers(mirrored); if exchanges[0].request.Operation == opSyncChunk { return nil }",
 		}},
+		Workload: "faults-append-and-sync",
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if .*(sync fails|storage server restarts).*",
 	}, {
 		Name: "stale-primary-wins", Description: "a write succeeds on the mirror alone, but reads and recovery prefer the primary",
@@ -141,6 +142,7 @@ var chainedMirroring = Design{
 	}, {
 		Name: "mirror-trim-not-repeated", Description: "a server that restarts during a truncate trims its primaries, but not its mirrors",
 		Edits:    []overlay.Edit{{File: lostWritesFile, Old: "trims = append(trims, mirror)", New: ""}},
+		Workload: "faults-truncate-and-extend",
 		Expected: mutants.FilesystemFinding, Title: ".* if .*a storage server restarts.*",
 	}},
 }
