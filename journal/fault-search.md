@@ -59,3 +59,10 @@ The quick suite has 116 workloads with 22,876 faults. They took 224 core-seconds
 
 Workers cannot start a program, so `record` stores an execution per fault. A program with its own check enters its sandbox each time:
 the 273 executions of `examples/gorestart` took 93 core-seconds to record.
+
+## Clean pages after a failed sync
+
+Dropping the pages at once passes a server that reads its data back after the error and then repeats the sync (`failed-sync-verified-by-reading`).
+Keeping them readable passes one that rewrites them from the cache. Linux can do either, so each sync after a write has both executions. The disk and
+the trace get the durable content in both, and in the second an overlay serves the reads until a write makes the page dirty again. A model in which a later sync
+does not force the earlier writes was rejected: every engine relies on one forcing event per micro-operation.

@@ -14,11 +14,13 @@ import (
 type Effect uint8
 
 // The effects. PartialEffect writes DiskCall.GetPartialLength bytes. A sync with DroppedPages has the effect of ListDroppingWrites.
+// So has one with CleanPages, but reads still return those pages, and a later change of one writes all of it.
 const (
 	NoEffect Effect = iota
 	PartialEffect
 	WholeEffect
 	DroppedPages
+	CleanPages
 )
 
 // DiskCall is a call of a server on its disk, whether it succeeds or not.
@@ -61,6 +63,7 @@ func (c DiskCall) listErrors(position int, followsWrite bool) (faults []Fault) {
 		addFault(syscall.EIO, WholeEffect)
 	} else if followsWrite {
 		addFault(syscall.EIO, DroppedPages)
+		addFault(syscall.EIO, CleanPages)
 	}
 	return faults
 }
@@ -73,6 +76,7 @@ func (c DiskCall) DescribeError(fault Fault, serverName string) string {
 	}
 	suffix := map[Effect]string{
 		PartialEffect: " after some of its sectors", WholeEffect: " although it took effect", DroppedPages: " and drops the dirty pages",
+		CleanPages: " and marks the dirty pages as clean",
 	}[fault.Effect]
 	return fmt.Sprintf("%s on %s returns %s%s", strings.TrimSpace(name+" "+c.Path), serverName, unix.ErrnoName(fault.Errno), suffix)
 }

@@ -150,7 +150,7 @@ func TestEachDiskCallFails(t *testing.T) {
 			mark := recorded.FindFault()
 			next := recorded.Events[mark+1]
 			hasEffect := next.Process == recorded.Events[mark].Process && next.Op == call.Op && next.Path == call.Path
-			if fault.Effect == recorder.DroppedPages {
+			if fault.Effect == recorder.DroppedPages || fault.Effect == recorder.CleanPages {
 				continue
 			}
 			// The only write across a sector boundary starts 96 bytes before it.

@@ -37,6 +37,7 @@ type tracedDisk struct {
 	retainPayload func(data []byte) []byte
 	// injectError, unless nil, precedes each call.
 	injectError errorInjector
+	cleanPages  []cleanPage
 }
 
 // immutableWriter is an in-memory disk that can share the payloads of a trace.
@@ -61,6 +62,7 @@ func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 		}
 	}
 	injectedErr := d.injectWriteError(&event, &call)
+	d.releaseCleanPages(&event)
 	if err := call(); err != nil {
 		return cmp.Or(injectedErr, err)
 	}

@@ -27,7 +27,7 @@ func (r *recorder) newErrorInjector(server int) errorInjector {
 		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), r.getTask(traced.current.id).call)
 		mark := diskEvent{Op: trace.Mark, Offset: trace.FaultOffset, Name: trace.DiskError, Data: []byte(description), Site: findDiskCaller()}
 		events, effect := []diskEvent{mark}, f.Effect
-		if effect == faults.DroppedPages {
+		if effect == faults.DroppedPages || effect == faults.CleanPages {
 			events, effect = append(events, r.dropPages(call, mark.Site)...), faults.NoEffect
 		}
 		traced.addAction(serverAction{Kind: diskAction, Events: events})
@@ -51,6 +51,11 @@ func (r *recorder) dropPages(sync *faults.DiskCall, site Site) (events []diskEve
 	pending = append(pending, trace.Event{Op: sync.Op, Path: sync.Path, Offset: sync.Offset, Length: int64(sync.Length)})
 	writes, _ := faults.ListDroppingWrites(&r.trace, sync.Server, pending) // The sync of a missing file is invalid, and has no pages.
 	for _, write := range writes {
+		if r.fault.Effect == faults.CleanPages {
+			page := cleanPage{write.Path, write.Offset, make([]byte, len(write.Data)), write.Data}
+			_, _ = traced.disk.Disk.ReadAt(page.path, page.cached, page.offset) // The write lies within the file.
+			traced.disk.cleanPages = append(traced.disk.cleanPages, page)
+		}
 		if traced.disk.Disk.WriteAt(write.Path, write.Data, write.Offset) == nil {
 			events = append(events, diskEvent{Op: trace.Write, Path: write.Path, Offset: write.Offset, Data: write.Data, Site: site})
 		}
@@ -119,7 +124,9 @@ func (d *tracedDisk) ReadAt(path string, buffer []byte, offset int64) (int, erro
 	if err := d.injectReadError(path); err != nil {
 		return 0, err
 	}
-	return d.Disk.ReadAt(path, buffer, offset)
+	length, err := d.Disk.ReadAt(path, buffer, offset)
+	d.readCleanPages(path, buffer[:length], offset)
+	return length, err
 }
 
 func (d *tracedDisk) GetAttribute(path, name string) (string, error) {

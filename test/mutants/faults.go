@@ -14,6 +14,19 @@ var FaultMutants = []Mutant{
 		Workload: "faults-append-and-sync", Title: "durable data lost if a disk fdatasync fails in .*syncChunk",
 	},
 	{
+		Name: "failed-sync-verified-by-reading", Description: "a storage server repeats a failed sync if the chunk still reads the same",
+		Edits: []overlay.Edit{{
+			File: "stripefs/storage.go", Function: "syncChunk",
+			Old: "if err := s.disk.Fdatasync(getChunkPath(id)); err != nil { return err }",
+			New: `var before, after [16384]byte
+				if _, err := s.disk.ReadAt(getChunkPath(id), before[:], 0); err != nil { return err }
+				if err := s.disk.Fdatasync(getChunkPath(id)); err != nil {
+					if _, _ = s.disk.ReadAt(getChunkPath(id), after[:], 0); before != after || s.disk.Fdatasync(getChunkPath(id)) != nil { return err }
+				}`,
+		}},
+		Workload: "faults-append-and-sync", Title: "durable data lost if a disk fdatasync fails in .*syncChunk",
+	},
+	{
 		Name: "parent-sync-error-ignored", Description: "a storage server ignores the error of the sync of a new chunk's name",
 		Edits: []overlay.Edit{{
 			File: "stripefs/storage.go", Function: "syncChunk",
