@@ -16,6 +16,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/arch/x86/x86asm"
+
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -78,7 +80,7 @@ func listInlinedFrames(address uintptr) (frames []runtime.Frame) {
 }
 
 // iterateReferences yields each instruction that calls, jumps to or computes an address, with that address.
-// It does not decode amd64's instruction lengths, and so also yields addresses at which nothing starts.
+// It does not decode amd64's instruction lengths, and so also yields bytes of operands, which hasReferenceAt rejects.
 func (f machineFunction) iterateReferences() iter.Seq2[uintptr, uintptr] {
 	if runtime.GOARCH == "arm64" {
 		return f.iterateARM64References
@@ -93,6 +95,19 @@ func (f machineFunction) iterateReferences() iter.Seq2[uintptr, uintptr] {
 			}
 		}
 	}
+}
+
+// hasReferenceAt reports whether a result of iterateReferences is real. Decoding a whole server would take 20 ms.
+func (f machineFunction) hasReferenceAt(address uintptr) bool {
+	for start, offset := 0, int(address-f.entry); runtime.GOARCH == "amd64"; {
+		instruction, _ := x86asm.Decode(f.code[start:], 64) // Only assembly functions can contain data.
+		if end := start + max(1, instruction.Len); end <= offset {
+			start = end
+			continue
+		}
+		return start+instruction.PCRelOff == offset && slices.Contains([]x86asm.Op{x86asm.CALL, x86asm.JMP, x86asm.LEA}, instruction.Op)
+	}
+	return true
 }
 
 // iterateARM64References yields only calls and jumps, which are B and BL.
@@ -183,10 +198,14 @@ func (c *clockCheck) checkFunctions(root uintptr) error {
 			if c.isVisited[target] {
 				continue
 			}
-			if name := cmp.Or(c.clockNames[target], getFunctionName(target)); getPackagePath(name) != "time" {
+			name := cmp.Or(c.clockNames[target], getFunctionName(target))
+			switch targetPath := getPackagePath(name); {
+			case targetPath == "time":
+				if err := c.checkReference(address, name); err != nil && function.hasReferenceAt(address) {
+					return err
+				}
+			case targetPath == path || !c.isServerPackage(targetPath) || function.hasReferenceAt(address):
 				c.visitFunction(target)
-			} else if err := c.checkReference(address, name); err != nil {
-				return err
 			}
 		}
 	}
