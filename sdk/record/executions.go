@@ -1,12 +1,10 @@
 package record
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,16 +13,8 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// By default a job has up to baseExecutionLimit executions, and more of a short workload, up to
-// largestDefaultLimit, while they add at most extraEventBudget events. See journal/executions.md.
-const (
-	baseExecutionLimit  = 4
-	largestDefaultLimit = 16
-	extraEventBudget    = 3000
-)
-
-// A further execution that makes exchangeLimitFactor times the exchanges of the first, plus exchangeLimitMargin, is in an endless loop.
-const exchangeLimitFactor, exchangeLimitMargin = 4, 1000
+// A further execution that makes requestLimitFactor times the requests of the first, plus requestLimitMargin, is in an endless loop.
+const requestLimitFactor, requestLimitMargin = 4, 1000
 
 // rankError is an error of the recorded program, and not of a server or the recorder.
 type rankError struct{ error }
@@ -131,98 +121,6 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (e
 	return err
 }
 
-// addStorageExecutions records the plans of profile.listPlans, and those for background work.
-func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount int) (untriedPlacementCount int, err error) {
-	first := s.executions[0]
-	defaultLimit := min(baseExecutionLimit+extraEventBudget/(len(first.Events)+1), largestDefaultLimit)
-	if s.profile.hasServerWaits {
-		defaultLimit++
-	}
-	if s.profile.hasBackgroundWork {
-		defaultLimit++
-	}
-	limit := cmp.Or(requestedCount, defaultLimit)
-	// A plan may fail, or repeat an execution.
-	attemptLimit, assignments := 2*limit, s.job.Placement.listAssignments(first)
-	plans, classCount := s.profile.listPlans(assignments)
-	movePlans, moveClassCount, err := s.listMovePlans(ctx, assignments)
-	if err != nil {
-		return 0, err
-	}
-	plans, classCount = append(plans, movePlans...), classCount+moveClassCount
-	for index := 0; requestedCount > 0 && len(plans) > 0 && len(plans) < attemptLimit; index++ {
-		plans = append(plans, s.profile.newRandomPlan(index, assignments))
-	}
-	if s.selector == nil && !s.profile.hasSharedServer() && s.profile.hasRacingMark() {
-		plans = append(plans, plan{rankOrder: 1}, plan{rankOrder: -1}) // No contract graph has the other orders of the marks.
-	}
-	first.Execution.UntriedRaceCount = classCount
-	addNextPlan := func(isNeeded func(*Trace) bool) error {
-		next := plans[0]
-		assignments = slices.DeleteFunc(assignments, func(other Assignment) bool { return maps.Equal(other, next.directoryServers) })
-		plans, first.Execution.UntriedRaceCount = plans[1:], first.Execution.UntriedRaceCount-len(next.races)
-		return s.addExecution(ctx, next, isNeeded)
-	}
-	addPlans := func(limit int) (err error) {
-		for err == nil && len(plans) > 0 && len(s.executions) < limit {
-			err = addNextPlan(nil)
-		}
-		return err
-	}
-	if err := addPlans(min(limit, defaultLimit)); err != nil {
-		return 0, err
-	}
-	for _, addRequired := range []func(context.Context) error{s.addLateBackgroundExecution, s.addWaitExecutions} {
-		if err := addRequired(ctx); err != nil {
-			return 0, err
-		}
-	}
-	err = addPlans(limit) // A higher limit only adds to the executions of the default.
-	// The storage system's kinds of requests bound the number of the remaining plans, apart from the random ones.
-	triesAllPlans := !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0)
-	for err == nil && triesAllPlans && len(plans) > 0 && plans[0].stallSeed == 0 {
-		switch {
-		case s.selector == nil:
-			err = addNextPlan(nil)
-		case s.selector.HasStorageLimit(): // A retained execution already keeps the job from passing.
-			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
-			// The error stands for the remaining plans, whose entries in the coverage would advise more executions.
-			plans, assignments, first.Execution.UntriedRaceCount = nil, nil, 0
-		default:
-			err = addNextPlan(s.judgeExecution)
-		}
-	}
-	return len(assignments), err
-}
-
-// listMovePlans returns the races of the renames across directories in the other placements, which change their requests.
-func (s *executionSet) listMovePlans(ctx context.Context, assignments []Assignment) (plans []plan, classCount int, err error) {
-	listMoveRaces := func(p *profile) [][]race {
-		return slices.DeleteFunc(p.listRaces(), func(races []race) bool { return !races[0].class.hasMove })
-	}
-	first := s.executions[0]
-	if s.selector == nil || !slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) || len(listMoveRaces(s.profile)) == 0 {
-		return nil, 0, nil
-	}
-	for _, servers := range append(slices.Clip(assignments), s.job.Placement.joinDirectories(first)) {
-		_, placed, _, err := s.recordPlan(ctx, plan{directoryServers: servers})
-		if err != nil {
-			return nil, 0, err
-		} else if placed != nil {
-			added, count := placed.planRaces(listMoveRaces(placed), servers)
-			plans, classCount = append(plans, added...), classCount+count
-		}
-	}
-	return plans, classCount, nil
-}
-
-func (s *executionSet) judgeExecution(recorded *Trace) (hasNewFailure bool) {
-	if hasNewFailure = s.selector.HasNewStorageFailure(recorded); !hasNewFailure {
-		s.judgedCount++
-	}
-	return hasNewFailure
-}
-
 // addError notes why a schedule is not judged, which keeps the job from passing.
 func (s *executionSet) addError(message string) {
 	if !slices.Contains(s.errors, message) {
@@ -230,25 +128,25 @@ func (s *executionSet) addError(message string) {
 	}
 }
 
-// addExecution records one plan, and retains the execution if it is new and isNeeded, which may be nil, holds. It notes an error
-// that has kept the execution from being recorded.
-func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) error {
+// addExecution records one plan, and retains the execution if it is new and isNeeded, which may be nil, holds. It returns
+// the profile of the execution, and notes an error that has kept one from being recorded.
+func (s *executionSet) addExecution(ctx context.Context, selected plan, isNeeded func(*Trace) bool) (*profile, error) {
+	recorded, recordedProfile, endpoints, err := s.recordPlan(ctx, selected)
+	if recorded == nil {
+		return nil, err
+	}
 	if s.signatures == nil {
 		s.addSignature(s.executions[0])
 	}
-	recorded, _, endpoints, err := s.recordPlan(ctx, selected)
-	if recorded == nil || !s.addSignature(recorded) {
-		return err
-	}
 	recorded.Execution.Index, recorded.Execution.Description = len(s.executions), selected.describeDifferences()
-	if isNeeded != nil && !isNeeded(recorded) {
-		return nil
+	if !s.addSignature(recorded) || isNeeded != nil && !isNeeded(recorded) {
+		return recordedProfile, nil
 	}
 	if err := verifyDisks(recorded, endpoints); err != nil {
-		return fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
+		return nil, fmt.Errorf("if %s: %w", selected.describeDifferences(), err)
 	}
 	s.retainExecution(recorded)
-	return nil
+	return recordedProfile, nil
 }
 
 func (s *executionSet) retainExecution(recorded *Trace) {
@@ -269,8 +167,8 @@ func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	selected.idleExchangeLimit = s.profile.idleExchangeCount + minimumIdleExchangeLimit
-	selected.exchangeLimit = exchangeLimitFactor*s.profile.exchangeCount + exchangeLimitMargin
+	selected.idleRequestLimit = s.profile.idleRequestCount + minimumIdleRequestLimit
+	selected.requestLimit = s.profile.getRequestLimit()
 	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
 		s.addError(err.Error())

@@ -61,7 +61,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 			return nil, err
 		}
 		if fault.Kind == "" {
-			exchangeLimit = exchangeLimitFactor*r.profile.exchangeCount + exchangeLimitMargin
+			exchangeLimit = r.profile.getRequestLimit()
 		}
 		r.fault.execution.Kind, r.fault.execution.ExpendableServers = fault.Kind, job.ExpendableServers
 		if fault.Pause != (faults.Pause{}) {

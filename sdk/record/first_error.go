@@ -33,7 +33,7 @@ func recordFirstError(ctx context.Context, job Job, firstErr error) (*Trace, *pr
 		return nil, nil, err
 	}
 	job.sizeLimit = 0
-	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{exchangeLimit: math.MaxInt, idleExchangeLimit: math.MaxInt})
+	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{requestLimit: math.MaxInt, idleRequestLimit: math.MaxInt})
 	if err == nil && !canFail && hasRankError(first) {
 		return nil, nil, firstErr
 	}

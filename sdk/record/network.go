@@ -14,8 +14,8 @@ import (
 type origin struct {
 	// call is the client call, or trace.None.
 	call int32
-	// segment is nil for background work.
-	segment *segment
+	// request is the one of a rank. It is nil for background work, and under a stepper.
+	request *sentRequest
 	// generation is the number of timers that have led to the task since the ranks returned.
 	generation int
 }
@@ -36,7 +36,9 @@ type exchange struct {
 	sender   int32
 	requests []wire.Request
 	// messages holds the trace's number of each request.
-	messages     []int32
+	messages []int32
+	// logged has the entry of each delivered request, if the sender is a rank.
+	logged       []*sentRequest
 	responses    [][]byte
 	pendingCount int
 	// err is set if a server has restarted instead of responding.
@@ -63,24 +65,32 @@ func (r *recorder) deliverRequests(e *exchange, start, end int) {
 	for index := start; index < end; index++ {
 		r.clock.scheduleDelivery(len(e.requests[index].Message)+sumLengths(e.requests[index].Pieces), func() error {
 			err := r.handleRequest(e, index)
-			if err != nil && e.segment != nil {
-				return r.ranks[e.segment.rank].locateError(err)
+			if request := e.getOrigin(index).request; request != nil {
+				return r.ranks[request.rank].locateError(err)
 			}
 			return err
 		})
 	}
 }
 
+// getOrigin returns that of the task of e.requests[index].
+func (e *exchange) getOrigin(index int) origin {
+	if e.logged == nil {
+		return e.origin
+	}
+	return origin{call: e.call, request: e.logged[index]}
+}
+
 func (r *recorder) handleRequest(e *exchange, index int) error {
-	request := e.requests[index]
+	request, from := e.requests[index], e.getOrigin(index)
 	if err := r.restartIfDue(request.Server, e.call); err != nil {
 		return err
 	}
 	r.addReceive(int32(request.Server), e.call, e.messages[index])
 	sendResponse := func(response []byte, connectionErr error) { r.sendResponse(e, index, response, connectionErr) }
-	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: e.origin, server: request.Server, sendResponse: sendResponse})}
+	input := stepInput{Kind: requestStep, Task: r.addTask(activeTask{origin: from, server: request.Server, sendResponse: sendResponse})}
 	input.Messages, input.pieces = [][]byte{request.Message}, request.Pieces
-	if err := r.runStep(request.Server, input); err != nil || e.segment == nil {
+	if err := r.runStep(request.Server, input); err != nil || from.request == nil {
 		return err
 	}
 	return r.fireEarlyTimers(request.Server, r.plan.timers)
@@ -123,7 +133,7 @@ func (r *recorder) resumeTask(server, id int, responses [][]byte, connectionErr 
 	}
 	err := r.runStep(server, stepInput{Kind: resumeStep, Task: id, Messages: responses, connectionErr: connectionErr})
 	task := r.tasks[id]
-	if err != nil || task.segment == nil { // The task has ended, or is background work.
+	if err != nil || task.request == nil { // The task has ended, or is background work.
 		return err
 	}
 	task.resumeCount++
@@ -195,9 +205,8 @@ func (e diskEvent) isChange() bool { return !e.Op.IsSync() }
 
 func (r *recorder) applyAction(server int, action *serverAction) error {
 	task := r.getTask(action.Task)
-	if task.segment != nil && len(action.Events) > 0 {
-		task.segment.usesDisk, r.ranks[task.segment.rank].idleExchangeCount = true, 0
-		r.diskActionCount++
+	if task.request != nil && len(action.Events) > 0 {
+		task.request.usesDisk, r.ranks[task.request.rank].idleRequestCount = true, 0
 	}
 	if task.generation > finalGenerationCount && slices.ContainsFunc(action.Events, diskEvent.isChange) {
 		r.profile.idle.hasLateChange = true

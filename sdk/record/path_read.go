@@ -16,13 +16,12 @@ func TraceRead(rank Rank, name, readPath string, site Site) (endRead func()) {
 		return func() {}
 	}
 	traced.read = pathRead{name, path.Clean(readPath), site}
-	traced.operationID++
+	traced.beginOperation()
 	traced.resultHash = 0
 	firstEvent := int32(len(traced.recorder.trace.Events))
 	return func() {
 		traced.addObservation(observedObject{path: traced.read.path}, site, firstEvent)
-		traced.operationID++
-		traced.finishedReads[traced.read] = traced.segmentIndex + 1
+		traced.beginOperation()
 		traced.read = pathRead{}
 	}
 }

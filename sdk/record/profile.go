@@ -1,59 +1,47 @@
 package record
 
 import (
-	"hash/maphash"
-	"runtime"
+	"fmt"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// segmentID names a part of a rank's program in every execution that takes the same path through it.
-type segmentID struct {
-	// index counts the beginnings and ends of the rank's calls. Each phase starts at a multiple of segmentsPerPhase.
-	rank, index int
-	// read is zero outside TraceRead.
-	read pathRead
-	// callSite is zero outside a call. It tells a retry from the call after it, which has the same index.
-	callSite Site
+// shortRequestCount is the number of requests up to which any two on one server race, as in the suites. In a longer
+// execution, only changes of one path do. See journal/executions.md.
+const shortRequestCount = 128
+
+// requestSite is equal for the repetitions of a request, in a loop or on other ranks.
+type requestSite struct {
+	// position counts the earlier requests of the call or read by path at site.
+	site     Site
+	position int
 }
 
-const segmentsPerPhase = 1 << 32
-
-// segment is the exchanges of a rank between two consecutive call boundaries: an innermost call, or untraced reads.
-type segment struct {
-	segmentID
-	// phase counts the collective calls before the segment. Nothing orders the segments of two ranks in one phase.
-	phase int
-	// sequence is the segment's index in profile.segments.
-	sequence int
-	// call indexes profile.calls, or is trace.None.
-	call int32
-	// exchangeSizes has the number of requests of each exchange.
-	exchangeSizes []int
-	// exchangeKinds has the result of hashExchangeKind for each exchange.
-	exchangeKinds []uint64
-	// retryIndex is the first exchange after the last wait for a lock.
-	retryIndex int
-	servers    []int
-	// usesDisk is whether a request has changed or synced a disk.
+// sentRequest is a request of a rank.
+type sentRequest struct {
+	// phase counts the collective calls before the request.
+	rank, phase, server int
+	// call is the innermost call, or trace.None.
+	call, message int32
+	requestSite
+	// usesDisk is whether the request has changed or synced a disk.
 	usesDisk bool
 }
 
-// profile is what the choice of further executions needs to know about the first.
+func (a *sentRequest) conflictsWith(b *sentRequest) bool {
+	return a.rank != b.rank && a.server == b.server && (a.usesDisk || b.usesDisk)
+}
+
+// profile is what the choice of further executions needs to know about a recorded one.
 type profile struct {
-	// segments is in the order of their first exchanges.
-	segments []*segment
-	// calls includes the calls that failed.
-	calls         []Call
-	sites         []Site
-	failedCalls   map[int32]bool
-	exchangeCount int
-	// markedPhases holds the phases in which a rank has a mark.
-	markedPhases map[int]bool
-	// idleExchangeCount is the longest run of a rank's exchanges without a disk call.
-	idleExchangeCount int
+	// requests is in the order of delivery.
+	requests []*sentRequest
+	// preemptions is the result of listPreemptions, unless the execution has one.
+	preemptions []int
+	// idleRequestCount is the longest run of a rank's requests without a disk call.
+	idleRequestCount int
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
 	// another one or for a concurrent sync.
 	hasBackgroundWork, hasServerWaits bool
@@ -65,71 +53,119 @@ type profile struct {
 	idle            idlePeriod
 }
 
-// addExchange returns the rank's current segment, with requests added to it.
-func (p *profile) addExchange(rank *tracedRank, requests []wire.Request) *segment {
-	p.exchangeCount++
-	current, id := rank.segment, segmentID{rank: rank.index, index: rank.segmentIndex, read: rank.read}
-	if call, t := rank.getCurrentCall(), &rank.recorder.trace; call != trace.None && t.Calls[call].Site != trace.None {
-		id.callSite = t.Sites[t.Calls[call].Site]
+// logRequest is called before e.requests[index] of rank is delivered.
+func (p *profile) logRequest(rank *tracedRank, e *exchange, index int) {
+	site := rank.read.site
+	if e.call != trace.None {
+		site = rank.recorder.trace.Sites[rank.recorder.trace.Calls[e.call].Site]
 	}
-	if current == nil || current.segmentID != id || current.call != rank.getCurrentCall() {
-		current = &segment{
-			segmentID: id,
-			phase:     rank.phase, sequence: len(p.segments), call: rank.getCurrentCall(),
-		}
-		rank.segment, p.segments = current, append(p.segments, current)
-	}
-	current.exchangeSizes = append(current.exchangeSizes, len(requests))
-	current.exchangeKinds = append(current.exchangeKinds, hashExchangeKind(requests[0].Message))
-	for _, request := range requests {
-		if !slices.Contains(current.servers, request.Server) {
-			current.servers = append(current.servers, request.Server)
-		}
-	}
-	return current
+	e.logged = append(e.logged, &sentRequest{
+		rank: rank.index, phase: rank.phase, server: e.requests[index].Server,
+		call: e.call, message: e.messages[index], requestSite: requestSite{site, rank.operationRequestCount},
+	})
+	p.requests = append(p.requests, e.logged[index])
+	rank.operationRequestCount++
 }
 
-// hashExchangeKind returns a hash of the caller's innermost frames and of the operation of request. It is valid only in this process.
-func hashExchangeKind(request []byte) uint64 {
-	var kind struct {
-		addresses [12]uintptr
-		operation [1]byte
-	}
-	runtime.Callers(2, kind.addresses[:])
-	copy(kind.operation[:], request)
-	return maphash.Comparable(exchangeKindSeed, kind)
+func (p *profile) getRequestLimit() int {
+	return requestLimitFactor*len(p.requests) + requestLimitMargin
 }
 
-var exchangeKindSeed = maphash.MakeSeed()
-
-// hasSharedServer reports whether two ranks use one server in a phase with a disk call. Otherwise every
-// schedule of the ranks gives the disk calls the same happens-before order.
-func (p *profile) hasSharedServer() bool {
-	return p.sharesServerInPhaseOf(func(current *segment) bool { return current.usesDisk })
-}
-
-// hasRacingMark reports whether two ranks use one server in a phase with a mark. The order of their requests then
-// orders their marks, even without a disk call.
-func (p *profile) hasRacingMark() bool {
-	return p.sharesServerInPhaseOf(func(current *segment) bool { return p.markedPhases[current.phase] })
-}
-
-// sharesServerInPhaseOf reports whether two ranks use one server in the phase of a segment for which isSelected holds.
-func (p *profile) sharesServerInPhaseOf(isSelected func(*segment) bool) bool {
+// hasSharedServer reports whether two ranks use one server in one phase. With needsDisk, that phase must have a disk
+// call: otherwise every schedule gives the disk calls the same happens-before order.
+func (p *profile) hasSharedServer(needsDisk bool) bool {
 	type phaseServer struct{ phase, server int }
-	users, isShared, hasSelected := map[phaseServer]int{}, map[int]bool{}, map[int]bool{}
-	for _, current := range p.segments {
-		hasSelected[current.phase] = hasSelected[current.phase] || isSelected(current)
-		for _, server := range current.servers {
-			key := phaseServer{current.phase, server}
-			if rank, isUsed := users[key]; isUsed && rank != current.rank {
-				isShared[current.phase] = true
-			}
-			users[key] = current.rank
+	users, isShared, usesDisk := map[phaseServer]int{}, map[int]bool{}, map[int]bool{}
+	for _, request := range p.requests {
+		key := phaseServer{request.phase, request.server}
+		if rank, isUsed := users[key]; isUsed && rank != request.rank {
+			isShared[key.phase] = true
 		}
-		if isShared[current.phase] && hasSelected[current.phase] {
+		users[key], usesDisk[key.phase] = request.rank, usesDisk[key.phase] || request.usesDisk
+		if isShared[key.phase] && (usesDisk[key.phase] || !needsDisk) {
 			return true
 		}
 	}
 	return false
+}
+
+// resourceUse is a request's use of a server, or else of a path. Two uses with isShared commute.
+type resourceUse struct {
+	phase, server int
+	path          string
+	isShared      bool
+}
+
+func (request *sentRequest) listServerUses(*Trace) []resourceUse {
+	return []resourceUse{{phase: request.phase, server: request.server, isShared: !request.usesDisk}}
+}
+
+// listPathUses returns the paths that the call of request changes, if request uses a disk.
+func (request *sentRequest) listPathUses(t *Trace) (uses []resourceUse) {
+	if request.call == trace.None || !request.usesDisk || !slices.Contains(changeNames, t.Calls[request.call].Name) {
+		return nil
+	}
+	call := &t.Calls[request.call]
+	for _, path := range []string{call.Path, call.NewPath} {
+		if path != "" {
+			uses = append(uses, resourceUse{phase: request.phase, path: path, isShared: call.Name == "write"})
+		}
+	}
+	return uses
+}
+
+// listPreemptions returns the values of plan.preemption that let a conflicting request pass another one, in descending
+// order. Each requestSite has one: its last in the first turn that has it, whose result no later iteration overwrites.
+// t still has its failed calls.
+func (p *profile) listPreemptions(t *Trace) []int {
+	listUses := (*sentRequest).listPathUses
+	if len(p.requests) <= shortRequestCount {
+		listUses = (*sentRequest).listServerUses
+	}
+	// laterRanks has up to two ranks, of which one differs from any third.
+	laterRanks, preemptions := map[resourceUse][]int{}, map[requestSite]int{}
+	for index, request := range slices.Backward(p.requests) {
+		known, isKnown := preemptions[request.requestSite]
+		isRepeated := isKnown && p.requests[known-1].rank == request.rank && p.requests[known-1].phase == request.phase
+		isOther := func(rank int) bool { return rank != request.rank }
+		for _, use := range listUses(request, t) {
+			opposite, ranks := use, laterRanks[use]
+			opposite.isShared = !use.isShared
+			hasConflict := slices.ContainsFunc(laterRanks[opposite], isOther) || !use.isShared && slices.ContainsFunc(ranks, isOther)
+			if hasConflict && !isRepeated {
+				preemptions[request.requestSite] = index + 1
+			}
+			if len(ranks) < 2 && !slices.Contains(ranks, request.rank) {
+				laterRanks[use] = append(ranks, request.rank)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(preemptions), func(a, b int) int { return b - a })
+}
+
+// listRaces returns a race for each call that has passed the preempted request of t, and conflicts with it.
+func (p *profile) listRaces(t *Trace, preemptedRank, preemption int) (races []trace.Race) {
+	passing := p.requests[min(preemption-1, len(p.requests)):]
+	end := slices.IndexFunc(passing, func(request *sentRequest) bool { return request.rank == preemptedRank })
+	if end < 0 {
+		return nil
+	}
+	describeCall := func(request *sentRequest) string {
+		if request.call == trace.None {
+			return fmt.Sprintf("a read of rank %d", request.rank)
+		}
+		call := &t.Calls[request.call]
+		return (&ClassStep{Rank: request.rank, Name: call.Name, Path: call.Path, Site: t.Sites[call.Site]}).describeCall()
+	}
+	outer, relation := passing[end], " runs between two requests of "
+	if outer.position == 0 {
+		relation = " runs directly before "
+	}
+	for _, inner := range passing[:end] {
+		if inner.conflictsWith(outer) {
+			description := describeCall(inner) + relation + describeCall(outer)
+			races = append(races, trace.Race{Description: description, OuterMessage: outer.message, InnerMessage: inner.message})
+		}
+	}
+	return slices.CompactFunc(races, func(a, b trace.Race) bool { return a.Description == b.Description })
 }

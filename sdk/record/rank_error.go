@@ -13,8 +13,10 @@ import (
 
 // canRecordRankError reports whether the execution is a further one, and no endless loop has made it too long to evaluate.
 func (r *recorder) canRecordRankError() bool {
-	return r.hasRankError || r.stepper != nil || r.profile.exchangeCount < r.plan.exchangeLimit
+	return r.hasRankError || r.stepper != nil || !r.isEndless()
 }
+
+func (r *recorder) isEndless() bool { return len(r.profile.requests) >= r.plan.requestLimit }
 
 // errorWithSite is an error of a script.
 type errorWithSite interface {
@@ -40,12 +42,6 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 		event.Site = r.getSiteIndex(located.GetSiteWithCallers())
 	}
 	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true
-}
-
-// isAwaitingFailedRank reports whether the sender of e polls for a rank that has ended with an error, and can stop
-// before e without leaving a call half done.
-func (r *recorder) isAwaitingFailedRank(e *exchange) bool {
-	return r.hasRankError && r.profile.exchangeCount > r.plan.exchangeLimit && (e.call == trace.None || len(e.segment.exchangeSizes) == 1)
 }
 
 // stopRanks unwinds the ranks that still wait. Their open calls fail, and what they do while they unwind is not recorded.

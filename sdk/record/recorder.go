@@ -118,7 +118,12 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	if err := r.runJob(ctx, job, selected); err != nil {
 		return nil, nil, r.markLateError(err)
 	}
-	r.profile.calls, r.profile.sites, r.profile.failedCalls, r.trace.Workload = r.trace.Calls, r.trace.Sites, r.failedCalls, job.Workload
+	switch r.trace.Workload = job.Workload; {
+	case r.turns.preemptedRank >= 0:
+		r.trace.Execution.Races = r.profile.listRaces(&r.trace, r.turns.preemptedRank, selected.preemption)
+	case selected.preemption == 0:
+		r.profile.preemptions = r.profile.listPreemptions(&r.trace)
+	}
 	r.removeFailedCalls()
 	// Pointers into r would keep the servers' in-memory disks alive.
 	return new(r.trace), new(r.profile), nil
@@ -130,7 +135,7 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		endpoints:    endpoints, clock: virtualClock{random: rand.NewPCG(job.Seed, selected.stallSeed)},
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
 		assignedServers: assignment{}, creations: creationCounter{}, sizeLimit: job.sizeLimit,
-		isFurtherExecution: selected.idleExchangeLimit > 0 || selected.stepper != nil,
+		isFurtherExecution: selected.idleRequestLimit > 0 || selected.stepper != nil,
 	}
 	maps.Copy(r.assignedServers, selected.directoryServers)
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
@@ -206,11 +211,9 @@ type recorder struct {
 	assignedServers    assignment
 	creations          creationCounter
 	isFurtherExecution bool
-	// diskActionCount counts the actions with disk calls that ranks have caused.
-	diskActionCount int
-	races           map[segmentID]*activeRace
-	holds           []*hold
-	profile         profile
+	turns              turnScheduler
+	holds              []*hold
+	profile            profile
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
 	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.
@@ -229,13 +232,8 @@ type recorder struct {
 
 // beginPlan ends the setup.
 func (r *recorder) beginPlan(selected plan) {
-	r.isSetup, r.messageCount, r.profile = false, 0, profile{markedPhases: map[int]bool{}}
-	r.stepper = selected.stepper
-	r.plan, r.races, r.clock.hasStalls = selected, map[segmentID]*activeRace{}, selected.stallSeed != 0
-	for _, planned := range selected.races {
-		active := &activeRace{race: planned}
-		r.races[planned.outer.segmentID], r.races[planned.inner.segmentID] = active, active
-	}
+	r.isSetup, r.messageCount, r.profile, r.turns = false, 0, profile{}, turnScheduler{preemptedRank: -1}
+	r.plan, r.stepper, r.clock.hasStalls = selected, selected.stepper, selected.stallSeed != 0
 }
 
 // runRanks runs function on rankCount ranks until all have returned and the servers are idle, or until an error.
@@ -243,7 +241,7 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 	r.ranks, r.runningRankCount = make([]*tracedRank, rankCount), rankCount
 	defer r.stopRanks()
 	for index := range r.ranks {
-		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index), finishedReads: map[pathRead]int{}}
+		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index)}
 		rank.next, rank.stop = iter.Pull(func(yield func(struct{}) bool) {
 			rank.yield = yield
 			rank.result = rank.runFunction(function)
@@ -271,16 +269,16 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 // runUntilIdle delivers messages, fires timers and releases holds until none is left.
 func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 	// timerCount counts the timers that had to fire since a rank last made a request.
-	for timerCount, exchangeCount := 0, 0; err == nil && ctx.Err() == nil; {
-		if r.releaseSatisfiedHolds(); exchangeCount != r.profile.exchangeCount {
-			timerCount, exchangeCount = 0, r.profile.exchangeCount
+	for timerCount, requestCount := 0, 0; err == nil && ctx.Err() == nil; {
+		if requestCount != len(r.profile.requests) {
+			timerCount, requestCount = 0, len(r.profile.requests)
 		}
 		switch hasMessage := len(r.clock.pending) > 0; {
 		case r.exceedsSizeLimit():
 			err = errSizeLimit
 		case r.runDry != nil && r.isLong(1):
 			err, r.runDry = r.runDry(), nil
-		case hasMessage && (!r.isSetup || exchangeCount > 0) && r.isTimerDue():
+		case hasMessage && (!r.isSetup || requestCount > 0) && r.isTimerDue():
 			err = r.fireTimer(0)
 		case hasMessage:
 			err = r.clock.runNextAction()
@@ -289,9 +287,9 @@ func (r *recorder) runUntilIdle(ctx context.Context) (err error) {
 			err = r.fireTimer(r.selectTimer())
 		case len(r.holds) > 0:
 			r.releaseFirstHold()
-		case r.stepper != nil && r.stepper.resumeNextRank(r):
+		case r.stepper != nil && r.stepper.resumeNextRank(r) || r.beginNextTurn():
 			timerCount = 0
-		case r.isSetup && exchangeCount == 0 && len(r.tasks) == 0: // An empty setup leaves the timers of the start to the run.
+		case r.isSetup && requestCount == 0 && len(r.tasks) == 0: // An empty setup leaves the timers of the start to the run.
 			return nil
 		case len(r.timers) > 0 && timerCount < deadlockTimerCount:
 			timerCount++

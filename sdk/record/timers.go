@@ -114,7 +114,8 @@ func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 	if !recorded.idle.hasLateChange {
 		return err
 	}
-	return s.addExecution(ctx, idlePlan, nil)
+	_, err = s.addExecution(ctx, idlePlan, nil)
+	return err
 }
 
 // describeIdlePeriod returns the coverage of the periodic tasks.
@@ -142,7 +143,7 @@ func (s *executionSet) addWaitExecutions(ctx context.Context) (err error) {
 		plans = append(plans, plan{reversesServerWaits: true, delaysSyncStarts: true})
 	}
 	for index := 0; err == nil && index < len(plans) && !s.job.RunsOnce; index++ {
-		err = s.addExecution(ctx, plans[index], nil)
+		_, err = s.addExecution(ctx, plans[index], nil)
 	}
 	return err
 }

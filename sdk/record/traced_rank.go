@@ -25,26 +25,16 @@ type tracedRank struct {
 	process  int32
 	// openCalls is the stack of the calls that have begun and not ended.
 	openCalls []int32
-	// operationID changes where a call or a read by path begins or ends.
-	operationID int
-	// segmentIndex and phase are the rank's position, and segment is the last one with an exchange.
-	segmentIndex, phase int
-	segment             *segment
-	// read is the current call of TraceRead, or zero. finishedReads has the last segmentIndex of each, plus 1.
-	read          pathRead
-	finishedReads map[pathRead]int
-	// lateInner, unless nil, is the inner segment of a late race, after which the rank waits for the outer one.
-	lateInner *segment
-	// hasBegunPhase is whether the rank has been held for plan.rankOrder in its phase.
-	hasBegunPhase bool
-	// idleExchangeCount counts the exchanges since the rank's last disk call or collective call.
-	idleExchangeCount int
-	// pollingActionCount is recorder.diskActionCount at the rank's last wait.
-	// recentExchangeCount counts its exchanges since it last counted as polling, with or without disk calls.
-	pollingActionCount, recentExchangeCount int
-	// refusedCall is the last call if it has failed, or zero. refusedSegmentIndex is the segmentIndex after it.
-	refusedCall         callAttempt
-	refusedSegmentIndex int
+	// operationID changes where a call or a read by path begins or ends. operationRequestCount counts the requests since.
+	operationID, operationRequestCount int
+	// phase counts the rank's collective calls.
+	phase int
+	// read is the current call of TraceRead, or zero.
+	read       pathRead
+	awaitsTurn bool
+	// idleRequestCount counts the requests since the rank's last disk call or collective call, and recentRequestCount
+	// all since it last counted as polling.
+	idleRequestCount, recentRequestCount int
 	awaitState
 
 	next   func() (struct{}, bool)
@@ -108,10 +98,7 @@ func (t *tracedRank) getCurrentCall() int32 {
 func (t *tracedRank) GetIndex() int { return t.index }
 func (t *tracedRank) GetCount() int { return len(t.recorder.ranks) }
 
-// hasLeftSegment reports whether the rank is past a segment of the first execution.
-func (t *tracedRank) hasLeftSegment(s *segment) bool {
-	return t.hasReturned || t.segmentIndex > s.index || t.finishedReads[s.read] == s.index+1
-}
+func (t *tracedRank) beginOperation() { t.operationID, t.operationRequestCount = t.operationID+1, 0 }
 
 // AcceptPieces implements wire.PieceNetwork.
 func (t *tracedRank) AcceptPieces() {}
@@ -135,13 +122,11 @@ func (t *tracedRank) exchangeRequests(requests []wire.Request) ([][]byte, error)
 	if r.stepper != nil {
 		return r.stepper.exchangeRequests(t, requests)
 	}
-	e, err := r.sendRequests(t.process, origin{call: t.getCurrentCall(), segment: r.profile.addExchange(t, requests)}, requests)
+	e, err := r.sendRequests(t.process, origin{call: t.getCurrentCall()}, requests)
 	if err != nil {
 		return nil, err
 	}
-	e.resumeSender = t.resumeExecution
-	r.scheduleExchange(t, e)
-	err = t.suspendExecution()
+	err = r.deliverExchange(t, e)
 	return e.responses, cmp.Or(err, e.err)
 }
 
@@ -151,13 +136,8 @@ func (t *tracedRank) Sleep(duration time.Duration) {
 	}
 	if duration > 0 && t.recorder.stepper != nil {
 		t.recorder.stepper.noteRetry(t)
-	} else if duration > 0 { // A client sleeps before it retries, perhaps for a lock of the call that is held.
-		if isInClient := len(t.openCalls) > 0 || t.read != (pathRead{}); isInClient && !t.recorder.canContinueRaces(t) {
-			t.recorder.releaseHoldAwaiting(t)
-		}
-		if t.segment != nil && t.segment.index == t.segmentIndex {
-			t.segment.retryIndex = len(t.segment.exchangeSizes)
-		}
+	} else if duration > 0 && (len(t.openCalls) > 0 || t.read != (pathRead{})) {
+		t.recorder.turns.hasYielded = true // A client sleeps before it retries, perhaps for the lock of a preempted call.
 	}
 	t.recorder.clock.scheduleAfter(duration, t.resumeExecution)
 	_ = t.suspendExecution() // The next Exchange returns errStopped as well.
@@ -175,8 +155,7 @@ func (t *tracedRank) BeginCall(name string, site Site) {
 		Begin: r.addEvent(trace.Event{Op: trace.CallBegin, Process: t.process, Call: index}),
 	})
 	t.openCalls, t.resultHash = append(t.openCalls, index), 0
-	t.operationID++
-	t.segmentIndex++
+	t.beginOperation()
 }
 
 func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
@@ -188,12 +167,11 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	if index == trace.None {
 		panic("record: EndCall without BeginCall")
 	}
-	defer func() { t.operationID++ }()
+	defer t.beginOperation()
 	if r.stepper != nil {
 		defer r.stepper.beginReturn(t, isSuccessful)()
 	}
 	t.openCalls = t.openCalls[:len(t.openCalls)-1]
-	t.segmentIndex++
 	begun := r.trace.Calls[index]
 	details.Name, details.Rank, details.Parent, details.Site, details.Begin = begun.Name, begun.Rank, begun.Parent, begun.Site, begun.Begin
 	if len(begun.Data) > 0 && bytes.Equal(begun.Data, details.Data) {
@@ -214,20 +192,6 @@ func (t *tracedRank) EndCall(details Call, isSuccessful bool) {
 	} else if slices.Contains(changeNames, details.Name) {
 		t.hasChanged = true
 	}
-	attempt := callAttempt{details.Name, details.Path, details.NewPath, details.Site}
-	// The number of retries depends on the schedule, so it must not change the later segment IDs of the phase.
-	if attempt == t.refusedCall && t.segmentIndex/segmentsPerPhase == t.refusedSegmentIndex/segmentsPerPhase {
-		t.segmentIndex = t.refusedSegmentIndex
-	}
-	if t.refusedCall = (callAttempt{}); !isSuccessful {
-		t.refusedCall, t.refusedSegmentIndex = attempt, t.segmentIndex
-	}
-}
-
-// callAttempt is equal for a call and its retries.
-type callAttempt struct {
-	name, path, newPath string
-	site                int32
 }
 
 func (t *tracedRank) Mark(label string) {
@@ -238,9 +202,6 @@ func (t *tracedRank) Mark(label string) {
 		_ = t.recorder.stepper.beginStep(t, false) // The next Exchange returns errStopped as well.
 	}
 	t.recorder.addEvent(trace.Event{Op: trace.Mark, Process: t.process, Call: t.getCurrentCall(), Name: label})
-	if !t.recorder.isSetup {
-		t.recorder.profile.markedPhases[t.phase] = true
-	}
 	// Returning to the recorder lets it enforce its limits on a loop that only marks.
 	t.Sleep(0)
 }

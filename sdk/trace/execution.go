@@ -18,7 +18,7 @@ type Execution struct {
 
 	// Errors says why other schedules or placements have no verdict.
 	Errors []string
-	// UntriedRaceCount, in the first execution, counts the kinds of races that the limit on executions has left out.
+	// UntriedRaceCount, in the first execution, counts the orders of requests that the limit on executions has left out.
 	UntriedRaceCount int
 	// Coverage, in the first execution, says which other schedules and placements are left out.
 	Coverage []ScheduleCoverage
@@ -105,6 +105,6 @@ func (e *Event) IsRankError() bool { return e.Op == Mark && e.Offset == RankErro
 // Race is a pair of conflicting calls whose order the recorder has chosen.
 type Race struct {
 	Description string
-	// OuterMessage is the delayed request of one call, and InnerMessage the first request of the other.
+	// OuterMessage is the delayed request of one call, and InnerMessage a request of the other.
 	OuterMessage, InnerMessage int32
 }

@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-// lengthenWorkload adds so many events to a script that it gets the lowest default limit of executions.
+// lengthenWorkload adds so many requests to a script that only changes of one path race.
 func lengthenWorkload(source string) string {
 	return strings.Replace(source, "def run(", "def run_calls(", 1) + `
 def run(io, rank):
@@ -29,7 +29,7 @@ def run(io, rank):
 
 func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
 	t.Parallel()
-	for _, mutant := range raceMutants {
+	for _, mutant := range raceMutants[1:] { // Only a short workload or a suite races a sync with a change.
 		path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/"+mutant.Workload)))
 		runCheck(t, exitFailed, "--target", buildMutant(t, mutant.Name), path)
 		runCheck(t, exitPassed, path)
@@ -110,7 +110,7 @@ def run(io, rank):
 	runCrashcut(t, exitPassed, "record", path, "--output-directory", filepath.Dir(path))
 	omitFurtherExecutions(t, strings.TrimSuffix(path, "star")+"trace")
 	for _, input := range []string{path, strings.TrimSuffix(path, "star") + "trace"} {
-		if coverage := runCheck(t, exitFailed, "--contract", "causal", input)[0].Coverage; coverage.HasKind("redundant_executions") {
+		if coverage := runCheck(t, exitFailed, "--contract", "causal", input)[0].Coverage; !coverage.HasKind("schedule_classes") {
 			t.Errorf("%s: the coverage under the contract causal is %+v", input, coverage)
 		}
 	}

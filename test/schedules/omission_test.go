@@ -64,15 +64,3 @@ func TestExecutionThatHidesTheTailOfASectorIsRetained(t *testing.T) {
 		t.Errorf("expected a failure only after the first of the %d executions", len(executions))
 	}
 }
-
-func TestSelectorOmitsNoExecution(t *testing.T) {
-	t.Parallel()
-	source, _, _ := strings.Cut(fmt.Sprintf(unorderedSyncScript, 1, 1), "def check")
-	allCount := len(recordScript(t, source, workload.Options{}))
-	for _, call := range []string{`io.size("/data")`, `io.create("/backup")`} {
-		executions := recordScript(t, source+"def restart(io):\n    "+call+"\n", workload.Options{NewSelector: newSelector})
-		if len(executions) != allCount || allCount == 1 {
-			t.Errorf("a restart with %s retains %d of %d executions, expected all", call, len(executions), allCount)
-		}
-	}
-}

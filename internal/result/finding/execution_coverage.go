@@ -20,7 +20,7 @@ func ListScheduleCoverage(execution trace.Execution) (entries []report.CoverageE
 		return nil
 	}
 	if count := execution.UntriedRaceCount; count > 0 {
-		const text = "kinds of races between calls that need more --executions"
+		const text = "orders of requests that need more --executions"
 		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
 	}
 	for _, entry := range execution.Coverage {
