@@ -1,6 +1,6 @@
 # Several executions in one job
 
-[relaxed-graph.md](relaxed-graph.md) describes which of them a job now evaluates.
+The last section describes which of them a job now records.
 
 ## Problem
 
@@ -59,3 +59,19 @@ Such a schedule was discarded, so a missing barrier before a directory rename pa
 | let the other ranks run on, and fail the states after the error's event | chosen. Witnesses, counts and tested barriers needed no special case |
 
 The first ID named the failed call, so one missing barrier gave one finding per call that can fail. It now names the racing call.
+
+## Turns and one preemption
+
+Once the [schedule search](schedule-search.md) covered the program, these executions served only the file system's layer. They
+still came from six relations between calls, kinds of exchanges by their stacks, late races, a packing of races and four kinds of
+holds. Ranks now take turns, and one is preempted before a request until the others reach the barrier. For two ranks that is
+every schedule with one preemption, apart from the repetitions of a loop. The preempted rank continues last, so late races need no rule.
+
+| option | result |
+| --- | --- |
+| `schedule.Search`, with a server as the location of each request | not built. Nothing commutes on a server, so there is nothing to reduce; its free switches give ranks! orders, and phases would multiply |
+| a preemption before every conflicting request | 296 executions for two renames and a loop of 80 reads; 41 with one per line and request |
+| those in every workload | 7 to 100 per night job with several ranks, 20 in the median, each as long as the job |
+| none above 128 requests | loses a truncate that races with the writes of 4 ranks, which only a mutant's own workload has |
+| above 128 requests, only changes of one path | chosen. A sync that races with an unlink is then found in short workloads and by the suites alone |
+| the first iteration of a loop is preempted | its later iterations overwrite the result; the last one finds that truncate |

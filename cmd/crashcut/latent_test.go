@@ -50,6 +50,23 @@ def check(io):
 `,
 }
 
+func TestCallsBeforeAnObservedMarkerHaveReturned(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("a.star", `ranks = 2
+def run(io, rank):
+    if rank == 0:
+        io.create("/data")
+        io.create("/marker")
+    elif io.exists("/marker"):
+        io.fsync_dir("/")
+        io.mark("saved")
+def check(io):
+    if io.reached("saved") and not io.exists("/data"):
+        fail("lost")
+`)
+	w.runCommand(0, "check", "a.star", "--fail-on", "latent")
+}
+
 func TestLatentFindingNamesTheSyncThatAnotherModelNeeds(t *testing.T) {
 	for name, expectedFix := range map[string]string{
 		"create":  "Call fsync_dir on / after the create of /data.",

@@ -6,7 +6,6 @@ import (
 
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestUntriedRaceOfCommutingCallsDoesNotPass(t *testing.T) {
@@ -86,7 +85,7 @@ def run(io, rank):
 	}
 }
 
-func TestCommitsOfSeparatePhasesDoNotMultiplyAfterARefutation(t *testing.T) {
+func TestCommitsOfSeparatePhasesDoNotMultiply(t *testing.T) {
 	t.Parallel()
 	const source = `
 ranks = 2
@@ -120,9 +119,7 @@ def run(io, rank):
             io.mark("saved%d" % s)
         io.barrier()
 `
-	var violation error
 	if count := countClasses(t, source); count > 9 {
-		violation = fmt.Errorf("%d classes, expected at most 3 in each of 3 steps", count)
+		t.Errorf("%d classes, expected at most 3 in each of 3 steps", count)
 	}
-	testutil.ExpectKnownBug(t, "a refutation keeps the order of all unsynced changes at each barrier", violation)
 }

@@ -184,6 +184,7 @@ func applyEdges(recorded *trace.Trace, calls []call, edges []Edge) error {
 			for rank, end := range inherited {
 				clock[rank] = max(clock[rank], end)
 			}
+			clock[earlier.Rank] = max(clock[earlier.Rank], earlier.Begin) // The earlier calls of its rank have returned.
 			isVisible := edge.IsComplete && (earlier.changesFile() || earlier.changesName())
 			if edge.FollowsEnd || isVisible && recorded.System.Guarantees.SyncsVisibleCalls {
 				clock[earlier.Rank], earlier.effectTime = max(clock[earlier.Rank], earlier.End), min(earlier.effectTime, time)
