@@ -53,6 +53,9 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 		return // The job has no finding of the program, or no rules accept it.
 	}
 	proof := confirmer.CompleteAssumptions(suspect)
+	if e.hasSeveralRanks() && !slices.Contains(proof.Assumptions, assumption.None) {
+		proof.Assumptions = append(proof.Assumptions, assumption.ListConsequences(append(e.ListAssumptions(), proof.Assumptions...))...)
+	}
 	if len(proof.Assumptions) == 0 {
 		return
 	}

@@ -82,6 +82,27 @@ func (r Rules) MatchText(text string) (indexes []int, isImplied bool) {
 	return indexes, len(matchSets) > 0 && len(matchSets[0]) > 0
 }
 
+// ListConsequences returns "B before C" wherever texts have "A atomic with B" and "A before C". MatchText does not
+// combine rules, and another schedule of the same program can need that assumption by itself.
+func ListConsequences(texts []string) (consequences []string) {
+	rules := NewRules(texts...)
+	for _, atomic := range rules.assumptions {
+		for _, order := range rules.assumptions {
+			if atomic.Relation != AtomicWith || order.Relation != Before || atomic.IsInRestart != order.IsInRestart {
+				continue
+			}
+			premise := atomic
+			if premise.First = order.First; atomic.First.Path == atomic.Second.Path {
+				premise.Second.Path = order.First.Path
+			}
+			if order.First = premise.Second; order.First != order.Second && rules.ImpliesAll([]string{premise.String()}) {
+				consequences = append(consequences, order.String())
+			}
+		}
+	}
+	return rules.ListMissing(consequences)
+}
+
 // OmitImplied returns texts without each that the remaining ones imply.
 func OmitImplied(texts []string) (kept []string) {
 	rules := NewRules(texts...)
