@@ -164,6 +164,7 @@ var laterFaultBugs = []mutants.Mutant{
 	{
 		Name: "size-lock-not-restored", Description: "a metadata server that restarts during a truncate accepts a write that its trim then cuts",
 		Edits:    []overlay.Edit{{File: objectsFile, Old: "= object.IsTruncating, object.PeakSize", New: "= false, object.PeakSize"}},
+		Workload: "faults-racing-write-and-truncate",
 		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
 	},
 	{
