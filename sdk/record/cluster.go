@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"syscall"
@@ -76,15 +77,35 @@ func StartProcesses(ctx context.Context, servers []Server, parentDirectory strin
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err == nil {
+		err = cluster.rejectRealClocks()
+	}
+	if err != nil {
 		cluster.Stop()
 		return nil, err
 	}
 	return cluster, nil
 }
 
-// resetMessage is no step. It makes ServeProcess start its server again.
-const resetMessage = "\xffreset"
+// These messages are no steps. They make ServeProcess start its server again, return the name of its handler, and run rejectRealClock.
+const resetMessage, handlerMessage, clockMessage = "\xffreset", "\xffhandler", "\xffclock"
+
+// rejectRealClocks checks each distinct handler in one process, because that takes as long as the process's start.
+func (c *Cluster) rejectRealClocks() error {
+	isChecked := map[[2]string]bool{}
+	for index, process := range c.processes {
+		name, err := process.callServer([]byte(handlerMessage))
+		if key := [2]string{process.command.Path, string(name)}; err == nil && !isChecked[key] {
+			isChecked[key] = true
+			_, err = process.callServer([]byte(clockMessage))
+		}
+		if err != nil {
+			return fmt.Errorf("start server %s: %w", c.Endpoints[index].Name, err)
+		}
+	}
+	return nil
+}
 
 // ResetServers empties the disks after a successful recording, and starts a new server in each process.
 func (c *Cluster) ResetServers() error {
@@ -183,7 +204,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 		served = temporaryDisk{local}
 	}
 	runtime.MemProfileRate = 0
-	server, err := startTracedServer(served, withClockCheck(convertServerStarter(start)))
+	server, err := startTracedServer(served, convertServerStarter(start))
 	for socket := newStepSocket(inheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
@@ -192,9 +213,14 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 			return receiveErr
 		}
 		pinner.pinThread(processor)
-		if string(message) == resetMessage {
-			server, err = startTracedServer(served, withClockCheck(convertServerStarter(start)))
-		} else {
+		switch string(message) {
+		case resetMessage:
+			server, err = startTracedServer(served, convertServerStarter(start))
+		case handlerMessage:
+			message = []byte(runtime.FuncForPC(reflect.ValueOf(server.handler).Pointer()).Name())
+		case clockMessage:
+			err = rejectRealClock(server.handler)
+		default:
 			message, err = server.handleStep(message)
 		}
 		// The server may have turned a failure of the machine into a response, which the script could catch.
