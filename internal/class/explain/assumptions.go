@@ -17,8 +17,9 @@ const (
 	counterexampleLimit = 64
 	// relevanceStepBudget bounds the searches that drop the needless edges of one class.
 	relevanceStepBudget = 100_000
-	// edgeWorkBudget bounds the solver steps and the evaluated operands for one finding, to about a second.
-	edgeWorkBudget = 20_000_000
+	// edgeWorkBudget bounds the solver steps and the evaluated operands for one finding, to about a second. Each node of
+	// the graph adds edgeWorkPerNode.
+	edgeWorkBudget, edgeWorkPerNode = 20_000_000, 4000
 )
 
 // edgeKind is equal for the copies of an edge in other ranks and steps.
@@ -37,7 +38,9 @@ type edgeSearch struct {
 	edges               []finding.Edge
 	counterexampleCount int
 	evaluator           *guard.Evaluator
-	// workLimit is the sum of the step counts of the solver and evaluator at which edgeWorkBudget ends.
+	// triggers has the positive literals of all classes. The order drops from one class a trigger that its other literals imply.
+	triggers literalGroups
+	// workLimit is the sum of the step counts of the solver and evaluator at which the budget ends.
 	workLimit int64
 	// tails is nil unless the graph is a contract graph.
 	tails map[persistence.Node]Tail
@@ -45,7 +48,7 @@ type edgeSearch struct {
 
 func (e *explainer) newEdgeSearch(layer task.Layer) *edgeSearch {
 	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, layer)}
-	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget
+	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget+edgeWorkPerNode*int64(e.graph.GetNodeCount())
 	return s
 }
 
@@ -72,6 +75,7 @@ func (s *edgeSearch) testComplete(nodes []persistence.Node) guard.Guard {
 // for one file does not hide the failure of another in the same crashes.
 func (e *explainer) listAssumptions(c *cause) []string {
 	s := e.newEdgeSearch(c.first.failure.Layer)
+	s.triggers = s.groupLiterals(e.table.Or(c.guards...), true)
 	for _, x := range c.examples {
 		if required, trigger := x.Cause.SplitNodes(); required != finding.NoNode {
 			s.addKinds(finding.Edge{Required: s.GetOperation(required), Trigger: s.GetOperation(trigger)})
@@ -90,7 +94,7 @@ func (e *explainer) listAssumptions(c *cause) []string {
 
 // excludeClass adds edges until no crash outside lower is in class, and reports whether it has succeeded.
 func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
-	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
+	absent, present := s.groupLiterals(class, false), s.triggers
 	class = s.table.And(class, lower.Not())
 	for appliedCount := 0; ; s.counterexampleCount++ {
 		for ; appliedCount < len(s.kinds); appliedCount++ {

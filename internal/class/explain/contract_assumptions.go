@@ -32,6 +32,11 @@ func CompleteAssumptions(
 ) (proof Proof) {
 	s := newExplainer(table, nil).newEdgeSearch(leaves[0].Failure.Layer)
 	s.tails = tails
+	var guards []guard.Guard
+	for _, leaf := range leaves {
+		guards = append(guards, leaf.Guard)
+	}
+	s.triggers = s.groupLiterals(table.Or(guards...), true)
 	var reached []task.Failure
 	for _, leaf := range leaves {
 		class := table.And(leaf.Guard, refuted.Not())
