@@ -1,20 +1,24 @@
 package script
 
 import (
-	"regexp"
 	"slices"
+	"strings"
 
 	"go.starlark.net/syntax"
+
+	"lakemoor.example/crashcut/internal/base/numbered"
 )
 
 var (
 	// observerNames are the methods of io whose results in run can depend on the schedule.
 	observerNames = []string{"attempt", "exists", "size", "list_dir", "read", "read_file"}
-	numberPattern = regexp.MustCompile(`-?([0-9]+|%[ds]|\{\})`)
+	placeholders  = strings.NewReplacer("%d", "0", "%s", "0", "{}", "0")
 )
 
 // GetLabelFamily returns what the labels have in common that differ only in their numbers. label may be a format.
-func GetLabelFamily(label string) string { return numberPattern.ReplaceAllString(label, "0") }
+func GetLabelFamily(label string) string {
+	return strings.ReplaceAll(numbered.GetShape(placeholders.Replace(label)), "-0", "0")
+}
 
 // HasStringLiteral reports whether content is a literal of the script.
 func (s *Script) HasStringLiteral(content string) bool {

@@ -45,7 +45,8 @@ func enumerateFailures(t *testing.T, table *guard.Table, program task.Program) (
 // callPart is the changes, the return or the execution of a call, or the start if it has no nodes.
 type callPart struct {
 	rank, phase, index int
-	nodes              []persistence.Node
+	// sizeNodes are those of the writes that have extended the file beyond a write. It has no effect without that size.
+	nodes, sizeNodes []persistence.Node
 }
 
 func (p callPart) isIssuedBefore(other callPart) bool {
@@ -60,12 +61,17 @@ func listCallParts(g *persistence.Graph) (parts []callPart, values []assumption.
 		if call.Begin == trace.None {
 			continue
 		}
-		changes := slices.DeleteFunc(slices.Collect(g.NewPersistSet().GetNodes()), func(node persistence.Node) bool {
-			return finding.GetCall(g, task.Application, node) != call
-		})
+		var changes, sizeNodes []persistence.Node
+		for node := range g.NewPersistSet().GetNodes() {
+			if other := finding.GetCall(g, task.Application, node); other == call {
+				changes = append(changes, node)
+			} else if other != nil && call.Name == "write" && other.FileID == call.FileID && other.Offset > call.Offset && other.Begin < call.End {
+				sizeNodes = append(sizeNodes, node)
+			}
+		}
 		for _, nodes := range [][]persistence.Node{changes, {g.GetEventNode(call.Begin)}, {g.GetEventNode(call.End)}} {
 			if len(nodes) > 0 {
-				parts = append(parts, callPart{int(call.Rank), phases[call.Rank], index, nodes})
+				parts = append(parts, callPart{int(call.Rank), phases[call.Rank], index, nodes, sizeNodes})
 				values = append(values, operations.GetOperation(nodes[0]).GetValues())
 			}
 		}
@@ -80,7 +86,9 @@ func listCallParts(g *persistence.Graph) (parts []callPart, values []assumption.
 func keepsRule(rule assumption.Selection, parts []callPart, crash persistence.Set) bool {
 	for _, requiredIndex := range rule.Required {
 		required := parts[requiredIndex]
-		isIncomplete := slices.ContainsFunc(required.nodes, func(node persistence.Node) bool { return !crash.Contains(node) })
+		isIncomplete := slices.ContainsFunc(slices.Concat(required.nodes, required.sizeNodes), func(node persistence.Node) bool {
+			return !crash.Contains(node)
+		})
 		for _, index := range rule.Triggers {
 			trigger := parts[index]
 			isRelated := map[assumption.Relation]bool{

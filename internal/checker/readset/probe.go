@@ -3,9 +3,8 @@ package readset
 import (
 	"cmp"
 	"slices"
-	"strings"
-	"unicode"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -77,7 +76,7 @@ func classifyEvents(g *persistence.Graph) (events []int32, kinds []callKind) {
 			call := &g.Trace.Calls[event.Call]
 			kind, caller = callKind{event.Op, event.Site, call.Site, call.Path, len(call.Data), call.Offset}, event.Call
 		}
-		kind.name = strings.Join(strings.FieldsFunc(kind.name, unicode.IsDigit), "")
+		kind.name = numbered.GetShape(kind.name)
 		if first, exists := callers[kind]; !exists {
 			callers[kind] = caller
 		} else if first != caller {

@@ -38,7 +38,8 @@ type edgeSearch struct {
 	edges               []finding.Edge
 	counterexampleCount int
 	evaluator           *guard.Evaluator
-	// triggers has the positive literals of all classes. The order drops from one class a trigger that its other literals imply.
+	// triggers has the positive literals of all classes. The order drops from one class the start of an
+	// atomicity, which its other literals imply.
 	triggers literalGroups
 	// workLimit is the sum of the step counts of the solver and evaluator at which the budget ends.
 	workLimit int64
@@ -94,7 +95,7 @@ func (e *explainer) listAssumptions(c *cause) []string {
 
 // excludeClass adds edges until no crash outside lower is in class, and reports whether it has succeeded.
 func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
-	absent, present := s.groupLiterals(class, false), s.triggers
+	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
 	class = s.table.And(class, lower.Not())
 	for appliedCount := 0; ; s.counterexampleCount++ {
 		for ; appliedCount < len(s.kinds); appliedCount++ {
@@ -174,6 +175,9 @@ func (g literalGroups) listOperations(kind finding.OperationKind) []*finding.Ope
 
 // applyKind returns class without the crashes that violate an edge of kind between its literals.
 func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present literalGroups) guard.Guard {
+	if kind.relation == assumption.AtomicWith {
+		present = s.triggers
+	}
 	conjuncts, triggers := []guard.Guard{class}, present.listOperations(kind.trigger)
 	stepLimit := s.table.GetSolverStepCount() + int64(min(relevanceStepBudget, s.getRemainingWork()-edgeWorkBudget/2))
 	for _, required := range absent.listOperations(kind.required) {

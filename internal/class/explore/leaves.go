@@ -2,9 +2,8 @@ package explore
 
 import (
 	"slices"
-	"strings"
-	"unicode"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
@@ -31,7 +30,7 @@ func newLeafKey(leaf Leaf, separatesMessages bool) (key leafKey) {
 	}
 	key.failure = task.Failure{Layer: failure.Layer, Damage: failure.Damage, File: failure.File, Site: failure.Site}
 	if separatesMessages {
-		key.failure.Message = RemoveDigits(failure.Message)
+		key.failure.Message = numbered.GetShape(failure.Message)
 	}
 	return key
 }
@@ -45,11 +44,6 @@ func (c *leafCollector) addPath(table *guard.Table, runIndex int, path branch.Pa
 		c.unions[index] = c.unions[index][:0]
 	}
 	c.paths.Add(table, index, runIndex, path)
-}
-
-// RemoveDigits makes messages or paths equal that differ only in a size, an offset, a rank or a step.
-func RemoveDigits(text string) string {
-	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }
 
 // endFunction closes the paths of one function. Those of different functions are not disjoint

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -94,7 +95,7 @@ func (c *pathContext) logCall(call disk.Call) {
 		return
 	}
 	topName, _, _ := strings.Cut(strings.TrimPrefix(call.Path, "/"), "/")
-	if text := call.Method + "/" + explore.RemoveDigits(topName) + describeOffset(call.Offset); !slices.Contains(c.calls, text) {
+	if text := call.Method + "/" + numbered.GetShape(topName) + describeOffset(call.Offset); !slices.Contains(c.calls, text) {
 		c.calls = append(c.calls, text)
 	}
 }

@@ -7,8 +7,8 @@ package ownership
 import (
 	"path"
 	"strconv"
-	"strings"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -51,22 +51,6 @@ func NewTable(t *trace.Trace) *Table {
 	return table
 }
 
-// splitNumbers returns name with a zero byte in place of each run of digits, and those runs.
-func splitNumbers(name string) (key string, numbers []string) {
-	var builder strings.Builder
-	for {
-		start := strings.IndexAny(name, digits)
-		if start < 0 {
-			return builder.String() + name, numbers
-		}
-		rest := strings.TrimLeft(name[start:], digits)
-		builder.WriteString(name[:start] + "\x00")
-		name, numbers = rest, append(numbers, name[start:len(name)-len(rest)])
-	}
-}
-
-const digits = "0123456789"
-
 // listPrefixes returns the directories of name from the outermost on, and name.
 func listPrefixes(name string) (prefixes []string) {
 	for index := 1; index < len(name); index++ {
@@ -79,7 +63,7 @@ func listPrefixes(name string) (prefixes []string) {
 
 func (s templates) addUse(name string, rank int) {
 	for _, prefix := range listPrefixes(name) {
-		key, numbers := splitNumbers(prefix)
+		key, numbers := numbered.SplitNumbers(prefix)
 		if s[key] == nil {
 			s[key] = &template{position: Shared}
 			for range numbers {
@@ -115,7 +99,7 @@ func (s templates) selectPositions() (hasOwners bool) {
 
 func (s templates) getOwner(name string) int {
 	for _, prefix := range listPrefixes(name) {
-		key, numbers := splitNumbers(prefix)
+		key, numbers := numbered.SplitNumbers(prefix)
 		switch known := s[key]; {
 		case known == nil && len(numbers) > 0:
 			// Only the setup or the restart makes this name.

@@ -3,10 +3,11 @@ package assumption
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"lakemoor.example/crashcut/internal/base/numbered"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	itemLimit = 12
 )
 
-var numberPattern = regexp.MustCompile(`\d+`)
-
 // MergeNumbers returns sorted texts that imply all of assumptions, whose patterns must have no ranges. It joins those
 // that differ only in numbers, such as ranks and steps, and lists the values of each number.
 func MergeNumbers(assumptions []Assumption) (texts []string) {
@@ -26,10 +25,9 @@ func MergeNumbers(assumptions []Assumption) (texts []string) {
 	for _, shape := range assumptions {
 		var values []string
 		for _, field := range shape.listPatterns() {
-			*field = numberPattern.ReplaceAllStringFunc(*field, func(value string) string {
-				values = append(values, value)
-				return "0"
-			})
+			var own []string
+			*field, own = numbered.SplitNumbers(*field)
+			values = append(values, own...)
 		}
 		if numbers[shape] == nil {
 			numbers[shape] = make([][]string, len(values))
@@ -41,7 +39,7 @@ func MergeNumbers(assumptions []Assumption) (texts []string) {
 	for merged, values := range numbers {
 		for _, field := range merged.listPatterns() {
 			remainingCount := expansionLimit
-			*field = numberPattern.ReplaceAllStringFunc(*field, func(string) string {
+			*field = numbered.ReplaceNumbers(*field, func(string) string {
 				text, count := formatNumbers(values[0], remainingCount)
 				values, remainingCount = values[1:], remainingCount/count
 				return text

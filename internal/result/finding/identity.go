@@ -63,6 +63,15 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 	return bindCause(g.Trace, hashFields(prefix, o.listFunctions()))
 }
 
+// bindScope returns id with a suffix that depends on scope, which describes what the mistake at that code site can damage.
+// The prefix still names the site; see report.IsSameSite. An empty scope leaves id unchanged.
+func bindScope(id string, scope []string) string {
+	if scope = sortDistinct(scope); len(scope) == 0 {
+		return id
+	}
+	return id[:report.SitePrefixLength] + hashFields([]string{id}, scope)[report.SitePrefixLength:]
+}
+
 // bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.
 func bindRestart(t *trace.Trace, id string) string {
 	return bindScope(id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
@@ -191,16 +200,11 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	if enclosing[len(enclosing)-1].File == t.Workload.Main {
 		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
 	}
-	result := identity{
+	return identity{
 		id:      hashFields(describeSite(frames, position), context, listPathPatterns(t, faulty, getPattern)),
 		causeID: hashFields(describeSite(enclosing, position), []string{offset, program}),
 		siteID:  hashFields(describeSite(frames, formerPosition)),
 	}
-	if role == earlyRole && o.first.event != nil {
-		changes, _ := listOvertakenChanges(t, call)
-		result.id = bindScope(result.id, changes)
-	}
-	return result
 }
 
 // countEnclosingFrames returns the number of frames from the innermost to the first whose function makes both calls of o.
