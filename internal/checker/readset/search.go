@@ -27,8 +27,10 @@ const (
 	// minRoundLength is the number of runs that a round may have, however few there have been. Before the first failure,
 	// minEarlyRoundLength replaces it, because a finding waits for the end of its round.
 	minRoundLength, minEarlyRoundLength = 512, 8
-	// minLongWidth is the Search.maxWidth from which findings do not wait for the end of the search.
-	minLongWidth = 8
+	// minLongWidth is the Search.maxWidth, and minLongOpenCount the number of open regions, from which a search is long.
+	minLongWidth, minLongOpenCount = 8, 32
+	// earlyProbeBudget is what a long search without a failure spends on probes first, although it may finish.
+	earlyProbeBudget = 64
 	// noParent is the parent of the first region and of probes.
 	noParent = -1
 )
@@ -120,9 +122,8 @@ func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...)
 // SelectEarlyFailures returns the part of s to publish before its end, and the number of damages in it. That is 0 unless
 // a round has ended and many runs are left. Of each damage it has the first run with the fewest losses, which shrinks fastest.
 func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
-	const minOpenCount = 32
 	s.indexRuns()
-	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || openCount < minOpenCount && s.maxWidth < minLongWidth {
+	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || !s.isLong(openCount) {
 		return nil, 0
 	}
 	part = new(*s)
@@ -138,6 +139,11 @@ func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
 	part.indexedCount = len(part.Runs)
 	delete(indexes, "")
 	return part, len(indexes)
+}
+
+// isLong reports whether findings should not wait for the end of the search.
+func (s *Search) isLong(openCount int) bool {
+	return openCount >= minLongOpenCount || s.maxWidth >= minLongWidth
 }
 
 func (s *Search) hasFailure() bool {
@@ -168,7 +174,7 @@ func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {
 	if s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
 		budget = sample / 2
 		s.takeProbes(g, min(roundLength, int((budget-s.probeCost)/meanCost)))
-	} else if s.ProbeCount == 0 && s.maxWidth >= minLongWidth {
+	} else if s.isLong(openCount) && (s.ProbeCount == 0 || !s.hasFailure() && s.probeCost < earlyProbeBudget) {
 		s.takeProbes(g, minEarlyRoundLength)
 	}
 	if len(s.Round) == 0 && s.regionCost < budget {
