@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: run.sh [SIZE_MB [server|stripefs [PROGRAM:VARIANT...]]]
-# Times each program natively, one traced run of it, and check until its first finding or its verdict. It needs crashcut, MPICH and
+# Prints the wall, user and system seconds of each program natively, of one traced run, and of check until its first finding or its
+# verdict. It needs crashcut, MPICH and
 # the Python packages of .ci/run on PATH. Variables: RERUN_COUNT (0), CHECK_FLAGS.
 set -eu
 export OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE=1 PYTHONWARNINGS=ignore HYDRA_IFACE=lo UCX_NET_DEVICES=lo
@@ -11,7 +12,7 @@ cd "$work_directory"
 
 # Usage: measure_seconds COMMAND... The output of the command goes to the file log.
 measure_seconds() {
-	local TIMEFORMAT=%1R
+	local TIMEFORMAT="%1R (%0U+%0S)"
 	{ time "$@" >log 2>&1; } 2>&1
 }
 
