@@ -51,11 +51,9 @@ const (
 const maxMessageLength = 1000
 
 // checkerEnvironment keeps numerical libraries from starting a spinning thread per core, and Python from writing files
-// when it imports a module. Either would prevent a fork. LeakSanitizer cannot run under ptrace. The tunable selects a memcpy
-// that the observer can follow.
+// when it imports a module. Either would prevent a fork. LeakSanitizer cannot run under ptrace.
 var checkerEnvironment = []string{
 	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1", "PYTHONDONTWRITEBYTECODE=1", "LSAN_OPTIONS=detect_leaks=0",
-	"GLIBC_TUNABLES=glibc.cpu.hwcaps=Prefer_FSRM:glibc.malloc.mmap_threshold=131072",
 }
 
 // Runner runs one checker on one image after another. It is not safe for concurrent use.

@@ -123,15 +123,10 @@ func (e *execution) recordSignal(stop ptrace.Event) {
 	}
 }
 
-// readSignalInformation describes the signal that a stopped task is about to receive.
-func readSignalInformation(id int) (information signalInformation, errno unix.Errno) {
-	_, _, errno = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(id), 0, uintptr(unsafe.Pointer(&information)), 0, 0)
-	return information, errno
-}
-
 // recordDelivery handles a task that is about to receive signal.
 func (e *execution) recordDelivery(id int, signal unix.Signal) {
-	information, errno := readSignalInformation(id)
+	var information signalInformation
+	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(id), 0, uintptr(unsafe.Pointer(&information)), 0, 0)
 	switch code, senderID := information.code, int(int32(information.source)); {
 	case errno != 0: // The task has been killed.
 	case code == userSignalCode || code == queuedSignalCode || code == threadSignalCode:
@@ -224,7 +219,7 @@ func (c *call) hasFileType(fileType uint32) bool {
 func (c *call) listWriteBuffers() (buffers []unix.RemoteIovec) {
 	const maxVectorCount = 1024
 	switch c.registers.Orig_rax {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_SENDTO:
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		return []unix.RemoteIovec{{Base: uintptr(c.getArgument(1)), Len: int(c.getArgument(2))}}
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		vectors := c.readMemory(c.getArgument(1), int(min(c.getArgument(2), maxVectorCount))*unix.SizeofIovec)

@@ -135,14 +135,6 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_CLONE:     (*call).markAllocating,
 	unix.SYS_CLONE3:    (*call).markAllocating,
 
-	// These stop only because they transfer memory that may be protected or watched.
-	unix.SYS_SENDTO:   func(*call) {},
-	unix.SYS_SENDMSG:  func(*call) {},
-	unix.SYS_SENDMMSG: func(*call) {},
-	unix.SYS_RECVFROM: func(*call) {},
-	unix.SYS_RECVMSG:  func(*call) {},
-	unix.SYS_VMSPLICE: func(*call) {},
-
 	unix.SYS_BIND:    (*call).bindSocket,
 	unix.SYS_LISTEN:  func(c *call) { c.hasListener = true },
 	unix.SYS_CONNECT: (*call).connectSocket,
@@ -295,17 +287,11 @@ func handleRead(isVectored bool, offsetIndex int) func(*call) {
 				length += min(binary.NativeEndian.Uint64(vectors[8:]), image.WholeLength)
 			}
 		}
-		var offset uint64
 		if offsetIndex == noArgument || c.getArgument(offsetIndex) == currentPosition {
-			offset = c.getPosition()
+			c.addRead(target, c.getPosition(), length)
 		} else {
-			offset = c.getArgument(offsetIndex)
+			c.addRead(target, c.getArgument(offsetIndex), length)
 		}
-		if isVectored || !c.canProtectBuffer(length) {
-			c.addRead(target, offset, length)
-			return
-		}
-		c.handleReturn = func(registers *unix.PtraceRegs) error { return c.protectBuffer(target, offset, length, registers.Rax) }
 	}
 }
 

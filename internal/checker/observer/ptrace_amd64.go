@@ -69,15 +69,15 @@ func (t *tracer) stepTask(id int) (unix.WaitStatus, error) {
 }
 
 // completeCall resumes a task, and returns when its system call has.
-func (e *execution) completeCall(c *call) error {
-	status, err := e.stepTask(c.taskID)
+func (t *tracer) completeCall(id int, handleReturn func() error) error {
+	status, err := t.stepTask(id)
 	if err != nil {
 		return err
 	}
 	if status.StopSignal() == ptrace.ReturnSignal {
-		return errors.Join(c.finishCall(), e.resumeTask(c.taskID, 0))
+		return errors.Join(handleReturn(), ptrace.ContinueTask(id, 0))
 	}
-	e.deferred = append(e.deferred, ptrace.Event{TaskID: c.taskID, Status: status, CPUTime: e.lastCPUTime})
+	t.deferred = append(t.deferred, ptrace.Event{TaskID: id, Status: status, CPUTime: t.lastCPUTime})
 	return nil
 }
 

@@ -137,11 +137,6 @@ type execution struct {
 	usesBlocks, usesTimes bool
 	// watchpoints is indexed by the ID of a task.
 	watchpoints map[int]watchpoints
-	// protected is nil unless a process has not yet used the bytes of a read.
-	protected       *protectedRead
-	protectionCount int
-	// mayHaveStaleFault holds the tasks whose next SIGSEGV may stem from a protection that has ended.
-	mayHaveStaleFault map[int]bool
 	// unfinishedCalls holds the call that each task is making, if its result is needed.
 	unfinishedCalls map[int]*call
 	// createdPaths are removed after the run.
@@ -155,7 +150,7 @@ func (s *server) runChecker(request Request) (Run, error) {
 	e := &execution{
 		server: s, request: request, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{},
 		machineEvidence: machineEvidence{missingPaths: map[string]MissingPath{}}, unfinishedCalls: map[int]*call{}, createdPaths: pathSet{},
-		watchpoints: map[int]watchpoints{}, mayHaveStaleFault: map[int]bool{},
+		watchpoints: map[int]watchpoints{},
 	}
 	var err error
 	if e.inputs, err = indexInputs(s.imageDirectory, s.outputPath, request); err != nil {
@@ -184,9 +179,6 @@ func (s *server) runChecker(request Request) (Run, error) {
 			}
 		default:
 			e.recordExit(e.tasks[stop.TaskID], stop.Status)
-			if e.protected != nil && e.protected.owner == e.tasks[stop.TaskID] && !e.protected.owner.hasThreads {
-				e.protected = nil
-			}
 			delete(e.tasks, stop.TaskID)
 		}
 		if err != nil && !errors.Is(err, unix.ESRCH) { // A stopped task can be killed at any time.
@@ -263,10 +255,7 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 	unfinished := e.unfinishedCalls[stop.TaskID]
 	delete(e.unfinishedCalls, stop.TaskID)
 	if unfinished != nil && stop.Status.StopSignal() == ptrace.ReturnSignal {
-		return errors.Join(unfinished.finishCall(), e.resumeTask(stop.TaskID, 0))
-	}
-	if isHandled, err := e.handleProtectionStop(stop, owner); isHandled {
-		return errors.Join(err, e.resumeTask(stop.TaskID, 0))
+		return errors.Join(unfinished.finishCall(), ptrace.ContinueTask(stop.TaskID, 0))
 	}
 	switch event := stop.Status.TrapCause(); event {
 	case unix.PTRACE_EVENT_SECCOMP:
@@ -285,12 +274,12 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 		return errors.Join(err, ptrace.ContinueTask(stop.TaskID, 0))
 	}
 	if stop.Status.StopSignal() == unix.SIGTRAP && e.handleTrap(stop.TaskID) {
-		return e.resumeTask(stop.TaskID, 0)
+		return ptrace.ContinueTask(stop.TaskID, 0)
 	}
 	if stop.Status.StopSignal() == unix.SIGPIPE {
 		owner.isInterrupted = true
 	}
-	return e.resumeTask(stop.TaskID, int(stop.Status.StopSignal()))
+	return ptrace.ContinueTask(stop.TaskID, int(stop.Status.StopSignal()))
 }
 
 // addTask registers and starts a new thread or process.
@@ -341,13 +330,13 @@ func (e *execution) handleCall(id int, owner *process) error {
 	}
 	if c.usesPosition && len(e.tasks) > 1 {
 		// No other task that shares the file position starts a read before this one has returned.
-		return e.completeCall(c)
+		return e.completeCall(id, c.finishCall)
 	}
 	if c.handleReturn != nil {
 		e.unfinishedCalls[id] = c
 		return ptrace.ContinueUntilReturn(id)
 	}
-	return e.resumeTask(id, 0)
+	return ptrace.ContinueTask(id, 0)
 }
 
 // canForkRoot reports whether a fork of the first process behaves as a new checker would at this point.
