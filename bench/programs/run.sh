@@ -1,8 +1,7 @@
 #!/bin/bash
 # Usage: run.sh [SIZE_MB [server|stripefs [PROGRAM:VARIANT...]]]
 # Prints the wall, user and system seconds of each program natively, of one traced run, and of check until its first finding or its
-# verdict. It needs crashcut, MPICH and
-# the Python packages of .ci/run on PATH. Variables: RERUN_COUNT (0), CHECK_FLAGS.
+# verdict. It needs crashcut, MPICH and the Python packages of .ci/run on PATH. Variables: RERUN_COUNT (0), CHECK_FLAGS.
 set -eu
 export OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE=1 PYTHONWARNINGS=ignore HYDRA_IFACE=lo UCX_NET_DEVICES=lo
 source_directory=$(realpath "$(dirname "$0")") size_mb=${1:-1000} mode=${2:-server} workloads=${*:3}
