@@ -8,7 +8,7 @@ import (
 )
 
 // Prefix is an exploration that has run the first phases of its program for all pairs. The other phases, which must not
-// write to disks or scratch tables, can then run for several domains.
+// write to disks or scratch tables, can then run for several domains. ErrWorkLimit ends that.
 type Prefix struct {
 	// Result is that of the first phases.
 	Result
@@ -26,8 +26,9 @@ func NewPrefix(table *guard.Table, program task.Program, options Options, phaseC
 	return &Prefix{result, x, phaseCount, x.recovered, x.spawned}, err
 }
 
-// ExploreRest is FindClassesWithin for the other phases. overlay is their first result of GetOverlay.
-func (p *Prefix) ExploreRest(domain Domain, overlay any) (Result, error) {
+// ExploreRest is FindClassesWithin for the other phases. overlay is their first result of GetOverlay,
+// and workLimit their Options.WorkLimit.
+func (p *Prefix) ExploreRest(domain Domain, overlay any, workLimit Work) (Result, error) {
 	x := p.x
 	if x.queryCondition != domain.Window {
 		x.queries, x.queryCondition = queryCache{}, domain.Window
@@ -36,7 +37,7 @@ func (p *Prefix) ExploreRest(domain Domain, overlay any) (Result, error) {
 	for index, tasks := range p.spawned {
 		x.spawned[index] = slices.Clone(tasks)
 	}
-	x.recovered, x.overlay = x.table.And(p.recovered, domain.Condition), overlay
+	x.recovered, x.overlay, x.options.WorkLimit = x.table.And(p.recovered, domain.Condition), overlay, workLimit
 	x.result, x.coverage, x.lazyInputs = Result{}, coverageSet{}, nil
 	x.chargedWork -= x.getWork()
 	return x.explorePhases(p.phaseCount, len(x.phases))

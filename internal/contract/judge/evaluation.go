@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -89,6 +90,7 @@ func (e *evaluation) evaluateClass() error {
 	}
 	if !e.item.UsesGuarantees {
 		options.RunBudget /= bareBudgetDivisor
+		options.WorkLimit = bareWorkPerRun*min(options.RunBudget, 1<<32) + confirmationFactor*e.RecordingWork
 	}
 	g, err := e.buildGraph()
 	if errors.Is(err, graph.ErrUnsupported) {
@@ -100,7 +102,9 @@ func (e *evaluation) evaluateClass() error {
 	}
 	phases, isComplete := e.buildPhases(g)
 	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
-	if err != nil {
+	if errors.Is(err, explore.ErrWorkLimit) {
+		result.Leaves = append(result.Leaves, explore.Leaf{Guard: guard.True, Limit: &task.LimitError{Reason: err.Error()}})
+	} else if err != nil {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
 		return nil
 	}
@@ -121,6 +125,9 @@ func (e *evaluation) evaluateClass() error {
 	if err = e.resolveSuspects(g, suspects); err == nil && e.item.Part == nil &&
 		(e.LacksGraph || e.hasStrongerContract()) {
 		err = e.evaluateRecording()
+	}
+	for index := range e.Items {
+		e.Items[index].HasFinding = e.Knowledge != nil && len(e.Knowledge.Causes) > 0
 	}
 	return err
 }

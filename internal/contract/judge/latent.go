@@ -18,7 +18,8 @@ import (
 // See journal/latent-findings.md.
 
 // bareBudgetDivisor reduces the run budget of the first crashes on the bare contract, on which no verdict depends.
-const bareBudgetDivisor = 8
+// Each remaining run grants bareWorkPerRun, by default about 8 seconds in all.
+const bareBudgetDivisor, bareWorkPerRun = 8, 2_000_000
 
 // getGraphGuarantees returns those of the contract graph of i. The bare contract keeps the ones that bound the contents
 // of a file, without which a shared file takes ten times as long.

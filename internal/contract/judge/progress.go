@@ -35,6 +35,8 @@ type Item struct {
 	Ranks         []int
 	// PassingCrashes is the domain of secondcrash.EvaluateContract.
 	PassingCrashes guard.Exported
+	// HasFinding means that a first crash is known to fail on real servers.
+	HasFinding bool
 	// FailingAssertions, unless nil, are those that an earlier item has found for Ranks. This one confirms them.
 	FailingAssertions []confirm.Assertion
 	// Part is that of explore.Options.

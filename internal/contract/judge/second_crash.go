@@ -28,6 +28,7 @@ func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.
 }
 
 func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
+	options.WorkLimit = secondcrash.GetWorkLimit(options.RunBudget, e.item.HasFinding)
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases

@@ -40,6 +40,7 @@ type Evaluation struct {
 	// recovery has run the phases before restart.
 	recovery     *explore.Prefix
 	runBudget    int64
+	workLimit    explore.Work
 	solverBudget int
 	// exploredStepCount is the solver steps of Table that Work includes.
 	exploredStepCount int64
@@ -67,7 +68,7 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 // EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
 // it may change, and buildPhases for the phases that read it.
 // It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
-// Of options, only RunBudget and Ranks apply.
+// Of options, only RunBudget, WorkLimit and Ranks apply.
 func EvaluateContract(
 	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase,
 	domain guard.Exported, options explore.Options,
@@ -149,7 +150,7 @@ func evaluatePairs(
 		}
 		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}}
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
-		e.solverBudget = int(min(e.runBudget, 1<<30)) * solverStepsPerRun
+		e.workLimit, e.solverBudget = cmp.Or(options.WorkLimit, GetWorkLimit(e.runBudget, false)), int(min(e.runBudget, 1<<30))*solverStepsPerRun
 		whole := e.newScope(append([]int(nil), options.Ranks...), table.And(roots...), variableCounts{})
 		if err := e.exploreRecovery(program, whole.condition); err != nil {
 			return nil, err

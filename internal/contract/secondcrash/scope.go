@@ -1,6 +1,8 @@
 package secondcrash
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -14,9 +16,20 @@ import (
 const (
 	// workPerRun is the work that each run of the budget grants to all explorations together: by default about 100 s.
 	workPerRun = 3_000_000
-	// caseBudgetReason is the task.LimitError.Reason of the scopes beyond that.
+	// failingWorkDivisor reduces that for a job that has a finding, whose pairs can only add other causes.
+	failingWorkDivisor = 4
+	// caseBudgetReason is the task.LimitError.Reason of the scopes beyond the limit.
 	caseBudgetReason = "restart has too many cases (run budget)"
 )
+
+// GetWorkLimit returns the explore.Options.WorkLimit of an evaluation with runBudget.
+func GetWorkLimit(runBudget int64, hasFinding bool) explore.Work {
+	limit := workPerRun * min(cmp.Or(runBudget, explore.DefaultRunBudget), 1<<32)
+	if hasFinding {
+		return limit / failingWorkDivisor
+	}
+	return limit
+}
 
 // scope is the pairs of crashes of one exploration.
 type scope struct {
@@ -53,12 +66,16 @@ func (e *Evaluation) newScope(ranks []int, condition guard.Guard, reserved varia
 // exploreScope adds the leaves of s to e. It returns the number of variables that s and the earlier ranks need. If
 // that exceeds those that exist, the leaves are void.
 func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
-	if e.Work/workPerRun > e.runBudget {
-		e.Leaves = append(e.Leaves, explore.Leaf{Guard: s.condition, Limit: &task.LimitError{Reason: caseBudgetReason, Source: script.RestartName}})
+	skipped := explore.Leaf{Guard: s.condition, Limit: &task.LimitError{Reason: caseBudgetReason, Source: script.RestartName}}
+	if e.Work >= e.workLimit {
+		e.Leaves = append(e.Leaves, skipped)
 		return s.reserved, nil
 	}
 	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
-	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.assumption, Window: s.window}, c)
+	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.assumption, Window: s.window}, c, e.workLimit-e.Work)
+	if errors.Is(err, explore.ErrWorkLimit) {
+		result.Leaves, err = append(result.Leaves, skipped), nil
+	}
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks
 	used = c.countUsedVariables()
 	mayContinue := func() bool { return err == nil && !e.HasDependentRanks && !used.exceedsCounts(c.variableCounts) }

@@ -222,11 +222,16 @@ func (t *text) getSubtext(start int64, length number) *text {
 	if t.overlongLength > 0 {
 		result.overlongLength = max(1, t.overlongLength-start)
 	}
-	for index := t.findSpan(start); index < len(t.spans) && max(start, t.spans[index].start) < start+length.maximum; index++ {
-		current := t.spans[index]
+	if length.maximum == 0 {
+		return result
+	}
+	spans := t.spans[t.findSpan(start):]
+	spans = spans[:sort.Search(len(spans), func(index int) bool { return spans[index].start >= start+length.maximum })]
+	result.spans = make([]span, len(spans))
+	for index, current := range spans {
 		first := max(start, current.start)
 		end := min(current.end-start, length.maximum)
-		result.spans = append(result.spans, span{current.source, current.offset + first - current.start, first - start, end})
+		result.spans[index] = span{current.source, current.offset + first - current.start, first - start, end}
 	}
 	return result
 }
