@@ -204,4 +204,6 @@ type TableRequest struct {
 	// so that one of several concurrent requests gets nil and the others get DefaultValue.
 	Keys         []digest.Hash
 	DefaultValue []byte
+	// IsPerBuild selects the entries that all hermetic jobs of one target share, instead of those of one trace.
+	IsPerBuild bool
 }

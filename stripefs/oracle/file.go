@@ -106,10 +106,10 @@ func (c *content) skipHole(offset, end int64) int64 {
 }
 
 // startsWith reports whether a file stores expected from offset 0, in pieces that checkFileData reads too.
-func (j judge) startsWith(key string, file *object, handle stripefs.Entry, expected string) (bool, error) {
-	sectors, offsets := j.newSectorReader(handle).sectors, j.listPieceOffsets(&file.content, int64(len(expected)))
+func (j judge) startsWith(key string, file *object, handle stripefs.Entry, expected *sparseExtent) (bool, error) {
+	sectors, offsets := j.newSectorReader(handle).sectors, j.listPieceOffsets(&file.content, int64(expected.end))
 	return j.context.AreAllEqual(key, len(offsets)-1, func(index int) (task.Element, string) {
-		return sectors.GetRange(offsets[index], offsets[index+1]), expected[offsets[index]:offsets[index+1]]
+		return sectors.GetRange(offsets[index], offsets[index+1]), viewString(expected.getBytes(int(offsets[index]), int(offsets[index+1])))
 	})
 }
 

@@ -117,7 +117,7 @@ func (c *content) listSegmentUpdates(s *segment, probe readProbe) []*update {
 }
 
 // listExtents returns the content of probe without the interior of large holes. The first extent has offset 0.
-func (c *content) listExtents(probe readProbe) (extents []contentExtent) {
+func (c *content) listExtents(probe readProbe) (extents []sparseExtent) {
 	var writes []contentExtent
 	leadingLength, size := leadingHoleLength, int(probe.size)
 	for _, current := range c.segments {
@@ -138,11 +138,8 @@ func (c *content) listExtents(probe readProbe) (extents []contentExtent) {
 	}
 	ranges[len(ranges)-1][1] += probedHoleLength
 	for _, bounds := range ranges {
-		data := make([]byte, min(bounds[1], size)-bounds[0])
-		for ; len(writes) > 0 && writes[0].offset < bounds[1]; writes = writes[1:] {
-			copy(data[writes[0].offset-bounds[0]:], writes[0].data)
-		}
-		extents = append(extents, contentExtent{bounds[0], data})
+		count := sort.Search(len(writes), func(index int) bool { return writes[index].offset >= bounds[1] })
+		extents, writes = append(extents, sparseExtent{offset: bounds[0], end: min(bounds[1], size), writes: writes[:count]}), writes[count:]
 	}
 	return extents
 }
@@ -238,26 +235,25 @@ func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readPro
 	if !isStored || err != nil {
 		return err
 	}
-	leading, name := extents[0].data, handle.String()+winners
-	if isFinal, err := j.startsWith(encodeKey('f', name, int64(probe.updateCount)), file, handle, viewString(leading)); !isFinal || err != nil {
+	leading, name := &extents[0], handle.String()+winners
+	if isFinal, err := j.startsWith(encodeKey('f', name, int64(probe.updateCount)), file, handle, leading); !isFinal || err != nil {
 		return err
 	}
 	sectors := j.newSectorReader(handle).sectors
 	for _, extent := range extents[1:] {
 		key := encodeKey('f', name, int64(probe.updateCount), int64(extent.offset))
-		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.data)); !isFinal || err != nil {
+		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.getBytes(extent.offset, extent.end))); !isFinal || err != nil {
 			return err
 		}
 	}
-	start := min(int(handle.Layout.StripeSize)-shortReadLength/2, len(leading))
-	for _, extent := range append(slices.Clip(extents), contentExtent{start, leading[start:min(start+shortReadLength, len(leading))]}) {
-		buffer, offset := make([]byte, len(extent.data)), int64(extent.offset)
-		count, err := client.Read(handle, buffer, offset)
+	start := min(int(handle.Layout.StripeSize)-shortReadLength/2, leading.end)
+	for _, extent := range append(slices.Clip(extents), sparseExtent{offset: start, end: min(start+shortReadLength, leading.end), writes: leading.writes}) {
+		isEqual, err := extent.matchesRead(client, handle, extent.offset, extent.end)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(buffer[:count], extent.data) {
-			return attributeError(fsview.NewWrongReadFailure(file.path, offset, int64(len(buffer))), (*stripefs.Client).ReadSparse)
+		if !isEqual {
+			return attributeError(fsview.NewWrongReadFailure(file.path, int64(extent.offset), int64(extent.end-extent.offset)), (*stripefs.Client).ReadSparse)
 		}
 	}
 	remaining := min(size, shortReadLength) / 2

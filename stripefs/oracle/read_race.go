@@ -10,7 +10,7 @@ import (
 
 // applyRaceWinners replaces the bytes of extents that racing writes have set by those of the write that each stripe stores.
 // winners identifies the result. isStored is false if some stripe has none of the writes.
-func (j judge) applyRaceWinners(file *object, handle stripefs.Entry, probe readProbe, extents []contentExtent) (winners string, isStored bool, err error) {
+func (j judge) applyRaceWinners(file *object, handle stripefs.Entry, probe readProbe, extents []sparseExtent) (winners string, isStored bool, err error) {
 	c, layout, sectors := &file.content, handle.Layout, j.newSectorReader(handle).sectors
 	// Unless stripefs has made the writes durable, each segment and stripe would multiply the results.
 	if j.contract != commitContract || probe.isUnsynced || c.rankCount < 2 {
@@ -22,7 +22,7 @@ func (j judge) applyRaceWinners(file *object, handle stripefs.Entry, probe readP
 		if len(writes) < 2 {
 			continue
 		}
-		extent := extents[sort.Search(len(extents), func(index int) bool { return int64(extents[index].offset) > current.start })-1]
+		extent := &extents[sort.Search(len(extents), func(index int) bool { return int64(extents[index].offset) > current.start })-1]
 		stripeWinners := map[int64]*update{}
 		for start := current.start; start < current.end; start = roundUp(start+1, layout.StripeSize) {
 			length, stripe := int(min(current.end, roundUp(start+1, layout.StripeSize))-start), start/layout.StripeSize%int64(layout.StripeCount)
@@ -37,7 +37,7 @@ func (j judge) applyRaceWinners(file *object, handle stripefs.Entry, probe readP
 					stripeWinners[stripe], winners = writes[index], fmt.Sprint(winners, "/", index)
 				}
 			}
-			copy(extent.data[start-int64(extent.offset):], stripeWinners[stripe].getBytes(start, length))
+			copy(extent.getWritableBytes()[start-int64(extent.offset):], stripeWinners[stripe].getBytes(start, length))
 		}
 	}
 	return winners, true, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
@@ -18,7 +19,7 @@ func (h *history) buildStartupScenarios() []task.Scenario {
 	return []task.Scenario{
 		{
 			Name: "first-start", Layer: task.Filesystem, Run: h.recordFirstStart, BuildOracle: h.buildFirstStartOracle,
-			StartsOnEmptyDisks: true, OracleRecovers: true,
+			StartsOnEmptyDisks: true, OracleRecovers: true, SharedKey: fmt.Sprint(h.reversesStartOrder()),
 		},
 		h.buildKillScenario("kill", false),
 		h.buildKillScenario("kill-first-start", true),
@@ -26,16 +27,22 @@ func (h *history) buildStartupScenarios() []task.Scenario {
 	}
 }
 
-// serialRank sends one request at a time, in a seeded order. The oracle of the first start reads all disks
+// serialRank sends one request at a time, in a fixed random order. The oracle of the first start reads all disks
 // in one task, so concurrent servers would multiply its runs.
 type serialRank struct {
 	record.Rank
 	random *rand.Rand
+	// isReversed gives each pair of servers its other order.
+	isReversed bool
 }
 
 func (r serialRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	responses := make([][]byte, len(requests))
-	for _, index := range r.random.Perm(len(requests)) {
+	order := r.random.Perm(len(requests))
+	if r.isReversed {
+		slices.Reverse(order)
+	}
+	for _, index := range order {
 		response, err := r.Rank.Exchange(requests[index : index+1])
 		if err != nil {
 			return nil, err
@@ -45,10 +52,12 @@ func (r serialRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	return responses, nil
 }
 
+func (h *history) reversesStartOrder() bool { return h.trace.Workload.Seed%2 == 1 }
+
 // recordFirstStart formats the disks and runs the first handshake.
 func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
 	return (&restartedCluster{history: h, Restart: empty}).recordMembers(h.startMember, nil, func(rank record.Rank) error {
-		rank = serialRank{rank, rand.New(rand.NewPCG(h.trace.Workload.Seed, 0))}
+		rank = serialRank{rank, rand.New(rand.NewPCG(0, 0)), h.reversesStartOrder()}
 		if err := restartServers(rank, getNoCallLimit); err != nil {
 			return err
 		}

@@ -15,9 +15,20 @@ import (
 func (w *worker) openTable(grant api.Grant) job.Table {
 	table := w.table.OpenPartition(digest.HashBytes(slices.Concat(grant.Spec.Trace[:], grant.Spec.Target[:], []byte(version.Engine))))
 	if grant.Spec.IsHermetic() {
-		return table
+		return hermeticTable{table, w.table.OpenPartition(digest.HashBytes(slices.Concat(grant.Spec.Target[:], []byte(version.Engine))))}
 	}
 	return saltedTable{table, digest.HashBytes([]byte(grant.ID.JobID + grant.Creation))}
+}
+
+// hermeticTable has a partition for one trace and one for its build.
+type hermeticTable struct{ ofTrace, ofBuild job.Table }
+
+// Exchange implements job.Table.
+func (t hermeticTable) Exchange(ctx context.Context, request job.TableRequest) [][]byte {
+	if request.IsPerBuild {
+		return t.ofBuild.Exchange(ctx, request)
+	}
+	return t.ofTrace.Exchange(ctx, request)
 }
 
 // saltedTable is a view of a table that shares no entry with the views of other salts.

@@ -40,7 +40,14 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation) (result pr
 // sendLifecycleRequest needs a started auditor.
 func (u *classUnit) sendLifecycleRequest(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
 	request.IsOracleValid, request.IsRecordingBuild = u.spec.Options.SkipCounting, u.graph.Trace.Target == u.spec.Target.String()
-	return u.auditor.SearchLifecycle(request)
+	if request.Part != nil || request.Progress.HasPassedScenarios || u.graph.Trace.Execution.Index > 0 {
+		return u.auditor.SearchLifecycle(request)
+	}
+	passed := loadPassedScenarios(u.ctx, u.spec, u.environment)
+	request.PassedScenarios = passed.known
+	result, err := u.auditor.SearchLifecycle(request)
+	passed.takeAdded(&result.PassedScenarios)
+	return result, err
 }
 
 // requestLifecycle returns the result of request. It keeps its coverage and its parts in u.

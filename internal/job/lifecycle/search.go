@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -49,8 +50,9 @@ type search struct {
 	secondFailures []task.Failure
 	// pairWork is the work of all evaluations of pairs.
 	pairWork explore.Work
-	// maySplit is that of the request.
-	maySplit bool
+	// maySplit and passedScenarios are those of the request.
+	maySplit        bool
+	passedScenarios protocol.PassedScenarios
 	// isSpeculative means that the first crashes have not been judged yet.
 	isSpeculative bool
 	// hasUnexploredCrash means that some first crash is known to be unexplorable.
@@ -79,7 +81,7 @@ func (r *Runner) newSearch(runBudget int64) *search {
 // Search evaluates the life cycle after representative crashes. It adds to features.
 func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (protocol.LifecycleResult, error) {
 	s := r.newSearch(request.RunBudget)
-	s.features, s.maySplit, s.firstFindings = features, request.MaySplit, request.Findings
+	s.features, s.maySplit, s.firstFindings, s.passedScenarios = features, request.MaySplit, request.Findings, request.PassedScenarios
 	if request.Part != nil {
 		request.Rejected = request.Part.Rejected
 	}
@@ -177,10 +179,32 @@ func (s *search) runScenarios() {
 				continue
 			}
 			hasMore = true
-			s.restartAfter(list[round].crash, s.selectRanks(scenario, nil))
+			s.runScenario(list[round].crash, scenario)
 		}
 	}
 }
+
+// runScenario is restartAfter, unless another job has passed the same scenario.
+func (s *search) runScenario(crash persistence.Set, scenario *task.Scenario) {
+	if scenario.SharedKey == "" {
+		s.restartAfter(crash, s.selectRanks(scenario, nil))
+		return
+	}
+	key := xxh3.HashString(fmt.Sprintf("%q %q %d %#v", scenario.Name, scenario.SharedKey, s.runBudget, s.graph.Trace.Servers))
+	if runCount, hasPassed := s.passedScenarios[key]; hasPassed {
+		s.result.RunCount += runCount
+		s.addCoverage(passedRestartText, 1, scenario.Name)
+		return
+	}
+	runCount := s.result.RunCount
+	if second, _ := s.restartAfter(crash, s.selectRanks(scenario, nil)); second != nil && second.hasPassed && s.err == nil {
+		added := protocol.PassedScenarios{key: s.result.RunCount - runCount}
+		maps.Copy(added, s.result.PassedScenarios)
+		s.result.PassedScenarios = added
+	}
+}
+
+const passedRestartText = "restarts from representative states, with second crashes"
 
 func (s *search) hasFeature(feature string) bool {
 	_, isKnown := s.features[xxh3.HashStringSeed(feature, s.seed)]
@@ -324,7 +348,8 @@ func (s *search) restartAfter(crash persistence.Set, scenario *scenarioView) (se
 		}
 	}
 	if s.secondFailures = append(s.secondFailures, second.failures...); len(categories) == 0 {
-		s.addCoverage("restarts from representative states, with second crashes", 1, scenario.Name)
+		s.addCoverage(passedRestartText, 1, scenario.Name)
+		second.hasPassed = true
 	}
 	return second, hasFailure
 }

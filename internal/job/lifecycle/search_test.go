@@ -3,7 +3,10 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -14,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs/oracle"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -143,5 +147,30 @@ func TestSearchAgreesWithAllPairsOfCrashes(t *testing.T) {
 	}
 	if min(verdictCounts[true], verdictCounts[false]) < 30 {
 		t.Errorf("the verdicts are %v, expected at least 30 of each", verdictCounts)
+	}
+}
+
+func TestPassOfASharedScenarioChangesNoResult(t *testing.T) {
+	search := func(source string, seed uint64, passed protocol.PassedScenarios) (result protocol.LifecycleResult, runCount int) {
+		graph, _ := recordScript(t, source)
+		graph.Trace.Workload.Seed = seed
+		program := testutil.RequireValue(oracle.BuildProgram(graph.Trace, ""))(t)
+		program.Scenarios = slices.DeleteFunc(program.Scenarios, func(scenario task.Scenario) bool { return scenario.SharedKey == "" })
+		run := program.Scenarios[0].Run
+		program.Scenarios[0].Run = func(restart task.Restart) (*trace.Trace, error) {
+			runCount++
+			return run(restart)
+		}
+		return testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{PassedScenarios: passed}, Features{}))(t), runCount
+	}
+	other, _ := search("def run(io, rank): io.mkdir('/other')", 0, nil)
+	source := fmt.Sprintf(moveSource, 1, 0, 10)
+	expected, _ := search(source, 2, nil)
+	actual, runCount := search(source, 2, other.PassedScenarios)
+	if expected.PassedScenarios = nil; runCount > 0 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("after %d runs, the result is %+v, expected %+v without a run", runCount, actual, expected)
+	}
+	if _, runCount = search(source, 1, other.PassedScenarios); runCount != 1 {
+		t.Errorf("with another key, the scenario has run %d times, expected 1", runCount)
 	}
 }

@@ -45,6 +45,8 @@ type secondTrace struct {
 	solverStepCount, explorationCost int64
 	// failures has one element per assertion of the script that a second crash breaks, in the latest exploration.
 	failures []task.Failure
+	// hasPassed means that restartAfter has found neither a failure nor a limit.
+	hasPassed bool
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
 	hasExecuted func(event int32) bool
 }

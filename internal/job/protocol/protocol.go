@@ -112,9 +112,14 @@ type LifecycleRequest struct {
 	Progress LifecycleProgress
 	// DefersClassSearch leaves a script's restart to a later request.
 	DefersClassSearch bool
+	// PassedScenarios need not run.
+	PassedScenarios PassedScenarios `cbor:",omitempty"`
 	// Part, if not nil, is the only work of the request.
 	Part *LifecyclePart
 }
+
+// PassedScenarios has the run count of each scenario with a task.Scenario.SharedKey that has passed, by a hash of all its inputs.
+type PassedScenarios map[uint64]int64
 
 // LifecycleProgress holds the results of a search that do not depend on which first crashes fail in the application.
 type LifecycleProgress struct {
@@ -156,6 +161,8 @@ type LifecycleResult struct {
 	// Progress is set by a request without rejected pairs. IsDeferred is that request's DefersClassSearch.
 	Progress   LifecycleProgress
 	IsDeferred bool
+	// PassedScenarios adds to those of the request.
+	PassedScenarios PassedScenarios `cbor:",omitempty"`
 }
 
 // ReplayResult is the result of a replay. It passes if both lists are empty.

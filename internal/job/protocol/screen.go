@@ -12,6 +12,8 @@ type ScreenRequest struct {
 	RecordRequest
 	Contract  string
 	RunBudget int64
+	// PassedScenarios is that of LifecycleRequest.
+	PassedScenarios PassedScenarios `cbor:",omitempty"`
 }
 
 // ScreenResult has one element of Executions per recorded execution.
@@ -19,6 +21,8 @@ type ScreenResult struct {
 	Executions            []ScreenedExecution
 	Coverage              []report.CoverageEntry
 	RunCount, ReplayCount int64
+	// PassedScenarios adds to those of the request.
+	PassedScenarios PassedScenarios `cbor:",omitempty"`
 }
 
 // ScreenedExecution is the result for one execution.

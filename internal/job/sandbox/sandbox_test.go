@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
 )
 
 var testLimits = Limits{MemoryBytes: 256 << 20, ScratchBytes: 8 << 20}
@@ -283,4 +282,3 @@ func BenchmarkStart(b *testing.B) {
 		}
 	})
 }
-
