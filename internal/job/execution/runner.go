@@ -36,7 +36,8 @@ type Blobs interface {
 type Runner struct {
 	Executor job.Executor
 	Blobs    Blobs
-	Table    job.Table
+	// Table may be nil, which keeps no entry.
+	Table job.Table
 	// ScratchRoot is the absolute path of the parent of the scratch directories.
 	ScratchRoot string
 	// Sandbox is nil if submitted code is trusted.
@@ -104,7 +105,6 @@ func (r Runner) executeInEnvironment(
 
 // Environment is the job.Environment of one execution.
 type Environment struct {
-	job.Table
 	runner               Runner
 	scratchDirectory     string
 	requiresNewProcesses bool
@@ -129,7 +129,7 @@ func (r Runner) NewEnvironment() (*Environment, error) {
 	if r.Processes == nil {
 		r.Processes = process.NewPool(r.ScratchRoot, r.Sandbox, 0)
 	}
-	return &Environment{Table: r.Table, runner: r, scratchDirectory: directory}, nil
+	return &Environment{runner: r, scratchDirectory: directory}, nil
 }
 
 // GetBlobPath implements job.Environment.
@@ -222,4 +222,12 @@ func (e *Environment) Close() error {
 	}
 	e.blobPaths, e.releases = nil, nil
 	return sandbox.RemoveTree(e.scratchDirectory)
+}
+
+// Exchange implements job.Table.
+func (e *Environment) Exchange(ctx context.Context, request job.TableRequest) [][]byte {
+	if e.runner.Table == nil {
+		return make([][]byte, len(request.Keys))
+	}
+	return e.runner.Table.Exchange(ctx, request)
 }
