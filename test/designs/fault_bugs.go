@@ -159,6 +159,7 @@ var laterFaultBugs = []mutants.Mutant{
 	{
 		Name: "name-locks-not-restored", Description: "a metadata server that restarts during a move lets other clients use both names",
 		Edits:    []overlay.Edit{{File: objectsFile, Old: "range object.LockedNames {", New: "range object.LockedNames[:0] {"}},
+		Workload: "faults-racing-moves",
 		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
 	},
 	{

@@ -51,6 +51,8 @@ func listFurtherFaultFamilies() (families []Family) {
 	return append(families,
 		newFaultFamily("faults-data2", addRetries(newDataFamily(2)), models...),
 		newFaultFamily("faults-names2", addRetries(newNameFamily(2)), models...),
+		newFaultFamily("faults-data-race11", newDataRaceFamily(1, 1), models...),
+		newFaultFamily("faults-names-race11", newNameRaceFamily(1, 1), models...),
 	)
 }
 
