@@ -65,6 +65,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [Tracing with strace, and running checkers](strace.md)
 - [Classes for checkers, and unmodified programs on stripefs](checker-classes.md)
 - [What a checker can observe](checker-observations.md)
+- [Bytes that a checker reads but does not use](unused-reads.md)
 - [Recording a Go program in its sandbox](declared-inputs.md)
 - [The traced examples against 0f8e7ff](traced-examples-against-0f8e7ff.md)
 

@@ -90,5 +90,4 @@ An unsynced 100 MB NumPy file on stripefs had no finding after 45 s, although it
 
 etcd without syncs needs losses on two members, which the levels had not reached after 240 s. Losing everything at a printed line fails in the second run.
 
-Bytes that are read but not used remain open. Protecting the pages of the read's buffer was rejected on paper, because a copy would count as a use.
-Memcheck follows copies, but takes 17 s per run.
+Bytes that are read but not used remain in the read set; see [the experiment](unused-reads.md).

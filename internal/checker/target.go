@@ -28,7 +28,9 @@ func ReplayOnTarget(
 	return verdict, files, nil
 }
 
-func hasPassed(verdict protocol.ReplayResult) bool { return len(verdict.Failures)+len(verdict.Limits) == 0 }
+func hasPassed(verdict protocol.ReplayResult) bool {
+	return len(verdict.Failures)+len(verdict.Limits) == 0
+}
 
 // ReadFiles returns the files that the target recovers from pair, or else the verdict that prevents it.
 func ReadFiles(
