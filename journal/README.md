@@ -55,6 +55,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [Recording background work and calls between servers](background-work.md)
 - [Designs that defer writes](write-back-designs.md)
 - [Faults while the job continues](fault-search.md)
+- [Bugs written without sight of the fault search](blind-fault-bugs.md)
 - [Mirrors and lost servers](redundancy.md)
 - [Suites](suites.md)
 

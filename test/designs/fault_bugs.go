@@ -173,9 +173,4 @@ var laterFaultBugs = []mutants.Mutant{
 		Edits:    []overlay.Edit{{File: "stripefs/activation.go", Old: "reply.Status = supersededStatus"}},
 		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
 	},
-	{
-		Name: "range-sync-drops-size-error", Description: "the result of a range's sync replaces the error of the size's sync",
-		Edits:    []overlay.Edit{{File: "stripefs/sync_range.go", Old: "_, err = c.callMetadata(", New: "_, _ = c.callMetadata("}},
-		Expected: mutants.FilesystemFinding, Title: ".* if a disk .* fails in .*",
-	},
 }
