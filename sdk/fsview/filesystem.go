@@ -61,7 +61,9 @@ type File struct {
 	Key string
 	// IsInOverlay is that of its elements.
 	IsInOverlay bool
-	readSector  func(task.Context, int64) (string, error)
+	// ListSectorCases is their task.Element.ListCases.
+	ListSectorCases func(index int64) []task.Case
+	readSector      func(task.Context, int64) (string, error)
 }
 
 // NewFile returns the file that reader reads. sectorSize is the unit in which a crash can tear a write.
@@ -82,7 +84,7 @@ func (f *File) IsSizeAtLeast(context task.Context, threshold int64) (bool, error
 
 // GetSector returns the element that reads the sector at offset.
 func (f *File) GetSector(offset int64) task.Element {
-	return task.Element{Key: f.Key, Index: offset / f.SectorSize, Read: f.readSector, IsInOverlay: f.IsInOverlay}
+	return task.Element{Key: f.Key, Index: offset / f.SectorSize, Read: f.readSector, IsInOverlay: f.IsInOverlay, ListCases: f.ListSectorCases}
 }
 
 // getPiece returns the element that reads the part of the range from start to end that lies in its

@@ -153,6 +153,8 @@ type Element struct {
 	Read func(context Context, index int64) (string, error)
 	// IsInOverlay means that Read only branches on the conditions of an OverlayContext. On one crash it needs no exploration.
 	IsInOverlay bool
+	// ListCases, unless nil, returns nil or the distinct results of Read, with conditions that partition all crashes.
+	ListCases func(index int64) []Case
 }
 
 // Failure is a broken contract.

@@ -33,6 +33,28 @@ func (x *explorer) getElementResult(element task.Element) *elementResult {
 	return result
 }
 
+// listKnownCases returns the result of element.ListCases without those that the window excludes, or nil.
+func (x *explorer) listKnownCases(element task.Element) []task.Case {
+	if element.ListCases == nil {
+		return nil
+	}
+	cases := element.ListCases(element.Index)
+	if x.queryCondition == guard.True || len(cases) < 2 {
+		return cases
+	}
+	if x.queries.windowSolver == nil {
+		x.queries.windowSolver = x.table.NewSolver()
+		x.queries.windowSolver.Assume(x.queryCondition) // A contradictory window has no task.
+	}
+	var possible []task.Case
+	for _, current := range cases {
+		if current.Condition = task.Condition(x.queries.windowSolver.Restrict(guard.Guard(current.Condition))); current.Condition != task.Never {
+			possible = append(possible, current)
+		}
+	}
+	return possible
+}
+
 func (x *explorer) EvaluateElement(element task.Element) (string, error) {
 	// On a whole image an element has one result, and needs no exploration.
 	if x.mode == imageMode || x.scope.inlinesElements {

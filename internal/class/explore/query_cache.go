@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/guard"
 )
 
 type queryKind uint8
@@ -72,7 +73,9 @@ type queryCache struct {
 	writeCount int
 
 	templates sectorTemplates
-	errors    map[string]error
+	// windowSolver is nil, or assumes explorer.queryCondition.
+	windowSolver *guard.Solver
+	errors       map[string]error
 	// idleCases is the storage of the last exploration of a text.
 	idleCases branch.Cases[queryResult[string]]
 }

@@ -69,6 +69,8 @@ func (f fileSystem) SpawnForEachName(context task.Context, phase, keyPrefix stri
 }
 
 func (f fileSystem) OpenFile(node fsview.Node) *fsview.File {
-	opened := f.history.files[getID(node)]
-	return fsview.NewFile(node.Handle, opened.pieceSize, fileReader{f.Graph, opened})
+	reader := fileReader{f.Graph, f.history.files[getID(node)]}
+	opened := fsview.NewFile(node.Handle, reader.file.pieceSize, reader)
+	opened.ListSectorCases = reader.listPieceCases
+	return opened
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -58,6 +59,40 @@ func (r fileReader) ReadPiece(context task.Context, offset, length int64) (strin
 		}
 	}
 	return unsafe.String(&piece[0], length), nil
+}
+
+// listPieceCases returns the results of ReadPiece for the piece with index, without a search. It returns nil unless the last
+// visible extent determines the whole piece.
+func (r fileReader) listPieceCases(index int64) (cases []task.Case) {
+	start, length := index*r.file.pieceSize, r.file.pieceSize
+	s, hasSize := r.getSector(start), r.file.size.getThreshold(r.Table, uint64(start+1))
+	isPartial := func(e *extent) bool { return e.start > start || e.end < start+length }
+	if len(s.tails) > 0 || hasSize != r.file.size.getThreshold(r.Table, uint64(start+length)) || slices.ContainsFunc(s.extents, isPartial) {
+		return nil
+	}
+	part, hasData := s.getPart(r.Table, start, start+length), make([]guard.Guard, 0, len(s.extents))
+	for position, e := range part.extents {
+		if e.data == nil {
+			continue
+		}
+		content := unsafe.String(&e.data[start-e.start], length)
+		isLast := r.Table.And(part.suffixes[position], part.suffixes[position+1].Not())
+		if isLast == guard.False || content == zeroPage[:length] {
+			continue
+		}
+		hasData = append(hasData, isLast)
+		equal := slices.IndexFunc(cases, func(other task.Case) bool { return other.Value == content })
+		if equal < 0 {
+			equal, cases = len(cases), append(cases, task.Case{Condition: task.Never, Value: content})
+		}
+		cases[equal].Condition = task.Condition(r.Table.Or(guard.Guard(cases[equal].Condition), r.Table.And(hasSize, isLast)))
+	}
+	if len(hasData) == len(part.extents) { // No extent gives zeros.
+		hasData = part.suffixes[:1]
+	}
+	isZero := r.Table.And(hasSize, r.Table.Or(hasData...)).Not()
+	cases = slices.Insert(cases, 0, task.Case{Condition: task.Condition(isZero), Value: zeroPage[:length]})
+	return slices.DeleteFunc(cases, func(current task.Case) bool { return current.Condition == task.Never })
 }
 
 // listVisibleExtents returns the extents that determine a range of s, the latest first.

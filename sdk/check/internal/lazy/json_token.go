@@ -1,6 +1,9 @@
 package lazy
 
-import "strings"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // scalarBytes are those of a number, true, false and null. Any other byte ends such a token.
 const scalarBytes = "0123456789+-.Eaeflnrstu"
@@ -64,6 +67,12 @@ func (p *jsonParser) parseScalar(isReached condition, prefix string, at cursor) 
 
 // hasControlCharacter reports whether content has a byte that RFC 8259 forbids in a string.
 func hasControlCharacter(content string) bool {
+	const wordSize, spaces, highBits = 8, 0x2020202020202020, 0x8080808080808080
+	for ; len(content) >= wordSize; content = content[wordSize:] {
+		if word := binary.LittleEndian.Uint64([]byte(content[:wordSize])); (word-spaces)&^word&highBits != 0 {
+			return true
+		}
+	}
 	return strings.ContainsFunc(content, func(character rune) bool { return character < ' ' })
 }
 
@@ -100,7 +109,7 @@ func (p *jsonParser) parseString(quote cursor) (results []parse) {
 			switch {
 			case p.text.terminator != "" && strings.Contains(content, p.text.terminator):
 			case hasControlCharacter(content):
-			case !isVerbatim(content):
+			case !isASCII(content) || strings.Contains(content, `\`):
 				needsDecoding = true
 			case isClosed:
 				// Only the pieces between the first and the last can have several variants in this parse.
