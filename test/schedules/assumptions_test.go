@@ -45,7 +45,7 @@ func enumerateFailures(t *testing.T, table *guard.Table, program task.Program) (
 // callPart is the changes, the return or the execution of a call, or the start if it has no nodes.
 type callPart struct {
 	rank, phase, index int
-	// sizeNodes are those of the writes that have extended the file beyond a write. It has no effect without that size.
+	// sizeNodes are those of the writes that have extended the file beyond a write. That size is a part of its effect.
 	nodes, sizeNodes []persistence.Node
 }
 
@@ -96,7 +96,7 @@ func keepsRule(rule assumption.Selection, parts []callPart, crash persistence.Se
 				assumption.AtomicWith: trigger.isIssuedBefore(required),
 				assumption.Before:     index != requiredIndex && !trigger.isIssuedBefore(required),
 			}[rule.Relation]
-			if isIncomplete && isRelated && (trigger.nodes == nil || slices.ContainsFunc(trigger.nodes, crash.Contains)) {
+			if isIncomplete && isRelated && (trigger.nodes == nil || slices.ContainsFunc(slices.Concat(trigger.nodes, trigger.sizeNodes), crash.Contains)) {
 				return false
 			}
 		}
