@@ -139,6 +139,15 @@ var handlers = map[uint64]func(*call){
 	unix.SYS_LISTEN:  func(c *call) { c.hasListener = true },
 	unix.SYS_CONNECT: (*call).connectSocket,
 
+	// These pass memory to another process without a load.
+	unix.SYS_SENDTO:       (*call).recordSentCounts,
+	unix.SYS_SENDMSG:      (*call).recordSentCounts,
+	unix.SYS_SENDMMSG:     (*call).recordSentCounts,
+	unix.SYS_VMSPLICE:     (*call).recordSentCounts,
+	unix.SYS_MSGSND:       (*call).recordSentCounts,
+	unix.SYS_MQ_TIMEDSEND: (*call).recordSentCounts,
+	unix.SYS_SHMAT:        func(c *call) { c.owner.sharesMemory = true },
+
 	// A fork inherits no timer.
 	unix.SYS_ALARM:         func(c *call) { c.hasSideEffect = true },
 	unix.SYS_SETITIMER:     func(c *call) { c.hasSideEffect = true },
@@ -313,6 +322,9 @@ func (c *call) seekFile() {
 
 // mapFile counts all mapped pages as read.
 func (c *call) mapFile() {
+	if c.getArgument(3)&unix.MAP_SHARED != 0 && c.getArgument(2)&unix.PROT_WRITE != 0 {
+		c.owner.sharesMemory = true
+	}
 	if c.getArgument(3)&unix.MAP_ANONYMOUS != 0 {
 		return
 	}

@@ -101,6 +101,8 @@ func (i *inputs) releaseInodes() {
 type process struct {
 	steps      []step
 	hasThreads bool
+	// sharesMemory is whether it, or its parent before the fork, has mapped memory that another process can load.
+	sharesMemory bool
 	// reportsFieldUses is whether its program has looked up FieldReportsPath.
 	reportsFieldUses bool
 	// isInterrupted is whether the reader of its output has left, so that timing decided how far it read.
@@ -122,7 +124,9 @@ type step struct {
 }
 
 func (p *process) addChild() *process {
-	child := &process{lastMissingName: p.lastMissingName, ownCPULimit: p.ownCPULimit, reportsFieldUses: p.reportsFieldUses}
+	child := &process{
+		lastMissingName: p.lastMissingName, ownCPULimit: p.ownCPULimit, reportsFieldUses: p.reportsFieldUses, sharesMemory: p.sharesMemory,
+	}
 	p.steps = append(p.steps, step{child: child})
 	return child
 }

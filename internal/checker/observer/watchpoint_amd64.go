@@ -71,7 +71,7 @@ func (c *call) prepareBlockCount(address uint64) (needsExactCount bool, watchCou
 	index := slices.IndexFunc(points[:], func(point watchpoint) bool {
 		return point.address == address || c.registers.Rsp-redZoneLength-point.address < maxStackLength || !point.isIntact(c.taskID)
 	})
-	if index < 0 || c.owner.hasThreads { // The registers of a running thread cannot be set.
+	if index < 0 || c.owner.hasThreads || c.owner.sharesMemory { // The registers of another running task cannot be set.
 		return true, nil
 	}
 	return false, func() {
@@ -85,6 +85,13 @@ func (c *call) recordWrittenCounts() {
 	for _, point := range c.watchpoints[c.taskID] {
 		containsPoint := func(buffer unix.RemoteIovec) bool { return point.address-uint64(buffer.Base) < uint64(buffer.Len) }
 		c.usesBlocks = c.usesBlocks || point.address != 0 && slices.ContainsFunc(c.listWriteBuffers(), containsPoint) && point.isIntact(c.taskID)
+	}
+}
+
+// recordSentCounts treats every count that the task holds as used.
+func (c *call) recordSentCounts() {
+	for _, point := range c.watchpoints[c.taskID] {
+		c.usesBlocks = c.usesBlocks || point.address != 0 && point.isIntact(c.taskID)
 	}
 }
 
