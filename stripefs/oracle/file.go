@@ -122,16 +122,22 @@ func (j judge) checkFileData(file *object, handle stripefs.Entry) {
 		offset := offsets[index]
 		recovered, err := context.EvaluateElement(reader.sectors.GetRange(offset, min(offsets[index+1], offset+h.sectorSize)))
 		if err == nil {
-			err = judge{history: h, context: context}.checkSector(file, offset, viewBytes(recovered))
-		}
-		if err == nil {
-			err = judge{history: h, context: context}.checkLinearization(file, handle, offset, recovered)
-		}
-		if err == nil && (stripefs.ToleratesLostStorageServer || hasFailover()) {
-			err = checkCopies(context, file, handle, offset, recovered)
+			err = judge{history: h, context: context}.checkPiece(file, handle, offset, recovered)
 		}
 		return wrapError(err, damageUnreadable, file.path)
 	})
+}
+
+// checkPiece judges recovered, which lies in one sector.
+func (j judge) checkPiece(file *object, handle stripefs.Entry, offset int64, recovered string) error {
+	err := j.checkSector(file, offset, viewBytes(recovered))
+	if err == nil {
+		err = j.checkLinearization(file, handle, offset, recovered)
+	}
+	if err == nil && (stripefs.ToleratesLostStorageServer || hasFailover()) {
+		err = checkCopies(j.context, file, handle, offset, recovered)
+	}
+	return err
 }
 
 // checkResidue requires zeros, below storedEnd, beyond all writes and beyond the size. Other bytes

@@ -175,8 +175,8 @@ func (h *history) buildRecoveryScenario() task.Scenario {
 			record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }},
 		)
 	}
-	buildOracle := func(*trace.Trace, task.Restart) ([]task.Phase, error) {
-		return h.buildSampledPhases(func(*object) bool { return true }), nil
+	buildOracle := func(restarted *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+		return h.buildSampledPhases(restarted, func(*object) bool { return true }), nil
 	}
 	return task.Scenario{
 		Name: "recover-again", IgnoresFiles: true, Layer: task.Filesystem, FollowsRecovery: true, ListFeatures: h.describeRecentData,
