@@ -58,6 +58,7 @@ func listHandlers() []job.Handler {
 		newClassHandler(replaysKind, (*classUnit).executeReplays),
 		newClassHandler(sampleKind, (*classUnit).executeSample),
 		newClassHandler(scenariosKind, (*classUnit).executeScenarios),
+		newClassHandler(scenarioShardKind, (*classUnit).executeScenarioShard),
 		newClassHandler(totalKind, (*classUnit).executeTotal),
 		newClassHandler(joinKind, (*classUnit).executeJoin),
 		newVerificationHandler(verifyKind, (*classUnit).executeVerify),

@@ -64,6 +64,8 @@ type shardResult struct {
 	Samples     []sample
 	// PassingLifecycle is set only by the unit of replaysKind, whose Shard has no Count.
 	PassingLifecycle *protocol.LifecycleResult
+	// ScenarioProgress is set only by a unit of scenarioShardKind.
+	ScenarioProgress *protocol.LifecycleProgress `cbor:",omitempty"`
 	// Precount is the only field in the result of the unit that counts the total.
 	Precount *tally.Precount
 }
@@ -135,6 +137,7 @@ func (u *classUnit) executeJoin(struct{}) (job.Result, error) {
 	}
 	// The hashes of equal results differ between processes, so they do not give a reproducible order.
 	slices.SortFunc(results, func(a, b shardResult) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
+	addScenarioShards(results)
 	if slices.ContainsFunc(results, hasDependentRanks) {
 		return u.repeatWithoutRankGroups(results, precount)
 	}

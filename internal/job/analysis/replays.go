@@ -37,6 +37,9 @@ func (u *classUnit) listConcurrentUnits() (units []job.Unit) {
 	if !u.spec.Options.SkipCounting {
 		units = append(units, totalKind.NewUnit(struct{}{}))
 	}
+	for index := range u.countScenarioShards() {
+		units = append(units, scenarioShardKind.NewUnit(index))
+	}
 	if !hasCostlyReplays(u.graph) {
 		return append(units, replaysKind.NewUnit(struct{}{}))
 	}
@@ -79,6 +82,7 @@ func (u *classUnit) searchPassingLifecycle(samples []sample) (job.Result, error)
 		return job.Result{}, err
 	}
 	request := protocol.LifecycleRequest{RunBudget: u.spec.Options.RunBudget, MaySplit: true, DefersClassSearch: u.listRankGroups() != nil}
+	request.Progress.HasPassedScenarios = u.countScenarioShards() > 0 // Otherwise addScenarioShards discards the result.
 	searched, err := u.sendLifecycleRequest(request)
 	// After an error of the target, the join repeats as much of the search as its findings leave.
 	if _, isTargetError := errors.AsType[*protocol.TargetError](err); err != nil && !isTargetError {

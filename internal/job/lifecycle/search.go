@@ -142,8 +142,13 @@ func (s *search) searchScenarios(request protocol.LifecycleRequest) {
 	} else {
 		s.firstSyncs = indexFirstSyncs(s.graph.Trace)
 		s.selectRepresentatives()
-		s.runScenarios()
-		s.restartOnEveryImage()
+		if request.Shard > 0 {
+			s.result.RunCount = 0 // The first shard counts the selection.
+		}
+		s.retainShard(request.Shard, max(1, request.ShardCount))
+		if s.runScenarios(); request.Shard == 0 {
+			s.restartOnEveryImage()
+		}
 		progress.HasPassedScenarios = len(s.result.Findings)+len(s.limits) == 0 && !slices.ContainsFunc(s.program.Scenarios, s.followsFinding)
 		progress.RunCount = s.result.RunCount
 		for _, entry := range s.summary.Coverage {
@@ -166,6 +171,17 @@ func (s *search) selectRepresentatives() {
 		if s.evaluateCandidate(crash, s.initialSize+int64(crash.CountNodes())); s.err != nil {
 			return
 		}
+	}
+}
+
+// retainShard removes the representatives of the other shards.
+func (s *search) retainShard(shard, shardCount int) {
+	number := -1
+	for index, list := range s.representatives {
+		s.representatives[index] = slices.DeleteFunc(list, func(representative) bool {
+			number++
+			return number%shardCount != shard
+		})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
@@ -172,5 +173,22 @@ func TestPassOfASharedScenarioChangesNoResult(t *testing.T) {
 	}
 	if _, runCount = search(source, 1, other.PassedScenarios); runCount != 1 {
 		t.Errorf("with another key, the scenario has run %d times, expected 1", runCount)
+	}
+}
+
+func TestShardsRunEachRestartOnce(t *testing.T) {
+	graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
+	program.Scenarios = slices.DeleteFunc(program.Scenarios, func(scenario task.Scenario) bool { return scenario.StartsOnEmptyDisks })
+	search := func(shardCount int) (total report.Summary) {
+		for shard := range shardCount {
+			request := protocol.LifecycleRequest{DefersClassSearch: true, Shard: shard, ShardCount: shardCount}
+			progress := testutil.RequireValue(NewRunner(graph, program).Search(request, Features{}))(t).Progress
+			total.AddCoverage(progress.Coverage...)
+			total.Statistics.RunCount += progress.RunCount
+		}
+		return total
+	}
+	if expected, actual := search(1), search(3); len(expected.Coverage) == 0 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("three shards have %+v, expected %+v", actual, expected)
 	}
 }

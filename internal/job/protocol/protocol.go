@@ -112,6 +112,8 @@ type LifecycleRequest struct {
 	Progress LifecycleProgress
 	// DefersClassSearch leaves a script's restart to a later request.
 	DefersClassSearch bool
+	// With a ShardCount, the built-in scenarios run only on the representatives whose number is Shard modulo that.
+	Shard, ShardCount int
 	// PassedScenarios need not run.
 	PassedScenarios PassedScenarios `cbor:",omitempty"`
 	// Part, if not nil, is the only work of the request.
