@@ -87,37 +87,52 @@ func (j Job) hasSelector() bool {
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (err error) {
 	var selection Selection
-	first := s.executions[0]
+	first, stage := s.executions[0], s.job.storageStage
 	if s.job.hasSelector() {
-		if s.selector = s.job.NewSelector(first); s.selector != nil {
-			recorder := s.job.NewClassRecorder(s.job.startServers)
-			recorder.payloads = s.getPayloads()
-			if selection, err = s.selector.SelectSchedules(ctx, recorder); err != nil {
-				return err
-			}
-		}
-		if s.selector == nil || selection.IsDeferred {
-			first.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.DeferredExecutions}}
-			return nil
+		s.selector = s.job.NewSelector(first)
+		recorder := s.job.NewClassRecorder(s.job.startServers)
+		recorder.payloads = s.getPayloads()
+		if selection, err = s.selector.SelectSchedules(ctx, recorder); err != nil {
+			return err
 		}
 	}
-	s.errors = selection.Errors
-	untriedPlacementCount := 0
-	if !first.Workload.TestsOnlyApplication || !selection.CoversProgram {
-		untriedPlacementCount, err = s.addStorageExecutions(ctx, requestedCount)
+	isSeparate := selection.IsDeferred || stage == StorageRecordedEarlier
+	switch {
+	case selection.IsDeferred && stage != StorageRecordedNow:
+	case !selection.CoversProgram || len(selection.Executions) > 0 && isSeparate || !isSeparate && !first.Workload.TestsOnlyApplication:
+		err = s.addStorageLayer(ctx, requestedCount, selection.CoversProgram || isSeparate)
 	}
-	for _, recorded := range s.executions[1:] {
-		if selection.CoversProgram {
-			const text = "further executions for the file system's layer"
-			recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.StorageExecution, Text: text, Count: 1}}
-		}
+	if selection.IsDeferred {
+		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: trace.DeferredExecutions})
+		return err
 	}
+	for index, count := 1, len(s.executions); isSeparate && !selection.CoversProgram && len(selection.Errors) == 0 && index < count; index++ {
+		repeated := *s.executions[index] // No contract graph has its pairs of crashes, which the job has omitted so far.
+		repeated.Execution.Coverage = nil
+		s.retainExecution(&repeated)
+	}
+	s.errors = append(s.errors, selection.Errors...)
 	for _, recorded := range selection.Executions {
 		const text = "further executions in which the program fails or makes other calls"
 		recorded.Execution.Coverage = append(recorded.Execution.Coverage, trace.ScheduleCoverage{Kind: trace.ProgramExecution, Text: text, Count: 1})
 		s.retainExecution(recorded)
 	}
-	first.Execution.Coverage = append(s.describeCoverage(untriedPlacementCount), selection.Coverage...)
+	first.Execution.Coverage = append(first.Execution.Coverage, selection.Coverage...)
+	return err
+}
+
+// addStorageLayer is addStorageExecutions with their coverage. isProgramCovered means that the selector accounts for the program.
+func (s *executionSet) addStorageLayer(ctx context.Context, requestedCount int, isProgramCovered bool) error {
+	untriedPlacementCount, err := s.addStorageExecutions(ctx, requestedCount)
+	s.executions[0].Execution.Coverage = s.describeCoverage(untriedPlacementCount)
+	if !isProgramCovered {
+		return err
+	}
+	s.addUnrecordedSchedules()
+	for _, recorded := range s.executions[1:] {
+		const text = "further executions for the file system's layer"
+		recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.StorageExecution, Text: text, Count: 1}}
+	}
 	return err
 }
 

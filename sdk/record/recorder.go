@@ -61,9 +61,10 @@ type Job struct {
 	RunNextJob func(rank Rank, earlierCalls []Call) error
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
-	// sizeLimit and skipsDryRun are those of Stage.
-	sizeLimit   int
-	skipsDryRun bool
+	// sizeLimit, skipsDryRun and storageStage are those of Stage.
+	sizeLimit    int
+	skipsDryRun  bool
+	storageStage StorageStage
 	// RunsOnce makes a limit of 1 strict: the selector adds no execution.
 	RunsOnce bool
 	// Workload becomes that of the traces.

@@ -10,14 +10,28 @@ import (
 
 // Stage lets RecordExecutions leave a part of its work to other processes. Package target uses it.
 type Stage struct {
-	// NewSelector replaces Job.NewSelector. If it returns nil, the result is the first execution, for which IsDeferred holds.
+	// NewSelector replaces Job.NewSelector. If its Selection is deferred, IsDeferred holds for the first execution.
 	NewSelector func(first *Trace) Selector
+	Storage     StorageStage
 	// SizeLimit, unless 0, stops a first execution at that many requests and, with several ranks, written pages. The result is
 	// then a trace without calls, for which IsUnrecorded holds.
 	SizeLimit int
 	// SkipsDryRun means that another process records the first execution too, and reports an error for which IsLateError holds.
 	SkipsDryRun bool
 }
+
+// StorageStage says which stage records the executions for the storage system's layer. They do not depend on the
+// Selection, so a job can explore them beside its search.
+type StorageStage uint8
+
+const (
+	// StorageRecordedLast leaves them to the stage that completes the Selection.
+	StorageRecordedLast StorageStage = iota
+	// StorageRecordedNow records them even if the Selection is deferred.
+	StorageRecordedNow
+	// StorageRecordedEarlier records them again only if the Selection adds an execution, which then follows them.
+	StorageRecordedEarlier
+)
 
 // errSizeLimit ends an execution at Stage.SizeLimit.
 var errSizeLimit = errors.New("the execution exceeds the size limit of its stage")
@@ -32,7 +46,7 @@ func WithStage(ctx context.Context, stage Stage) context.Context {
 // applyStage changes j for the Stage of ctx, if there is one. limit is that of RecordExecutions.
 func (j *Job) applyStage(ctx context.Context, limit int) {
 	if stage, isStaged := ctx.Value(stageKey{}).(Stage); isStaged {
-		if j.NewSelector, j.skipsDryRun = stage.NewSelector, stage.SkipsDryRun; limit != 1 {
+		if j.NewSelector, j.skipsDryRun, j.storageStage = stage.NewSelector, stage.SkipsDryRun, stage.Storage; limit != 1 {
 			j.sizeLimit = stage.SizeLimit
 		}
 	}
@@ -74,5 +88,6 @@ func (s *executionSet) addUnrecordedSchedules() {
 		empty.Execution = trace.Execution{Index: len(s.executions), Description: "only the setup runs"}
 		s.executions = append(s.executions, &empty)
 	}
-	s.executions[len(s.executions)-1].Execution.Errors = s.errors
+	last := &s.executions[len(s.executions)-1].Execution
+	last.Errors, s.errors = append(last.Errors, s.errors...), nil
 }

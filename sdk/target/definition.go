@@ -63,7 +63,7 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	}
 	ctx := context.Background()
 	if request.MustDefer {
-		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: deferSelection})
+		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newDeferringSelector})
 	} else if request.MayDefer {
 		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newCheapSelector})
 	}

@@ -81,14 +81,23 @@ func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Sele
 func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 	switch os.Getenv(protocol.DeferralVariable) {
 	case protocol.MayDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, SizeLimit: sizeLimit})
+		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, Storage: record.StorageRecordedNow, SizeLimit: sizeLimit})
 	case protocol.MustDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: deferSelection, SkipsDryRun: true})
+		return d.addStage(ctx, record.Stage{NewSelector: d.newDeferringSelector, Storage: record.StorageRecordedNow, SkipsDryRun: true})
 	}
 	return ctx
 }
 
-func deferSelection(*Trace) record.Selector { return nil }
+// deferringSelector leaves the whole search of schedules to SelectExecutions.
+type deferringSelector struct{ *judge.Selector }
+
+func (deferringSelector) SelectSchedules(context.Context, *record.ClassRecorder) (record.Selection, error) {
+	return record.Selection{IsDeferred: true}, nil
+}
+
+func (d Definition) newDeferringSelector(first *Trace) record.Selector {
+	return deferringSelector{d.newSelector(first, 0)}
+}
 
 // addStage returns ctx if the target cannot answer SelectExecutions.
 func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Context {
@@ -101,7 +110,7 @@ func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Co
 // newCheapSelector is NewSelector, but defers a selection that would take long.
 func (d Definition) newCheapSelector(first *Trace) record.Selector {
 	if measureSize(first) >= deferredSize {
-		return nil
+		return d.newDeferringSelector(first)
 	}
 	return d.newSelector(first, explore.DefaultWorkBudget)
 }
@@ -130,38 +139,57 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.
 	return s.continueSelection(request, 2*explore.DefaultWorkBudget)
 }
 
-func (s *service) continueSelection(
-	request protocol.SelectionRequest,
-	unitWork explore.Work,
-) (result protocol.SelectionResult, err error) {
-	var selector *judge.Selector
+// observedSelector keeps the result of SelectSchedules.
+type observedSelector struct {
+	*judge.Selector
+	selection record.Selection
+}
+
+func (o *observedSelector) SelectSchedules(ctx context.Context, recorder *record.ClassRecorder) (_ record.Selection, err error) {
+	o.selection, err = o.Selector.SelectSchedules(ctx, recorder)
+	return o.selection, err
+}
+
+func (s *service) continueSelection(request protocol.SelectionRequest, unitWork explore.Work) (result protocol.SelectionResult, err error) {
+	var selector observedSelector
 	var decodingErr error
-	ctx := s.definition.addStage(context.Background(), record.Stage{NewSelector: func(first *Trace) record.Selector {
-		selector = s.definition.newSelector(first, unitWork)
+	stage := record.Stage{NewSelector: func(first *Trace) record.Selector {
+		selector.Selector = s.definition.newSelector(first, unitWork)
 		selector.IsDeferred = true
-		if decodingErr = resumeSelection(selector, request); decodingErr != nil {
-			return nil
+		if decodingErr = resumeSelection(selector.Selector, request); decodingErr != nil {
+			return deferringSelector{selector.Selector}
 		}
-		return selector
-	}})
-	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
+		return &selector
+	}}
+	if request.HasStorageExecutions {
+		stage.Storage = record.StorageRecordedEarlier
+	}
+	executions, err := s.definition.RecordWorkload(s.definition.addStage(context.Background(), stage), request.Workload, request.Servers)
 	switch {
 	case decodingErr != nil:
 		return result, decodingErr
-	case selector == nil && err != nil && !record.IsLateError(err):
-		return protocol.SelectionResult{ExecutionCount: 1, FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
-	case selector == nil || err != nil:
-		return protocol.SelectionResult{ExecutionCount: 1}, err
+	case selector.Selector == nil && err != nil && !record.IsLateError(err):
+		return protocol.SelectionResult{FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
+	case selector.Selector == nil || err != nil:
+		return result, err
 	case request.Part != protocol.SelectionPart{}:
 		return protocol.SelectionResult{Outcomes: codec.MustMarshal(selector.Outcomes)}, nil
-	case executions[0].Execution.IsDeferred():
+	case selector.selection.IsDeferred:
 		for _, part := range selector.DivideQueue() {
 			result.Parts = append(result.Parts, protocol.SelectionPart(part))
 		}
 		result.Progress = codec.MustMarshal(selector.Progress)
 		return result, nil
-	case len(executions) > 1:
+	}
+	result = protocol.SelectionResult{StartIndex: 1, EndIndex: len(executions), FirstExecution: executions[0].Execution}
+	if request.HasStorageExecutions {
+		result.FirstExecution = trace.Execution{Coverage: selector.selection.Coverage}
+		for result.StartIndex < result.EndIndex && executions[result.StartIndex].Execution.IsForStorage() {
+			result.StartIndex++
+		}
+	}
+	if result.StartIndex < result.EndIndex {
 		err = s.writeTrace(request.OutputPath, executions...)
 	}
-	return protocol.SelectionResult{ExecutionCount: len(executions), FirstExecution: executions[0].Execution}, err
+	return result, err
 }

@@ -53,8 +53,8 @@ func selectInUnits(t *testing.T, unitWork explore.Work) (content []byte, partCou
 	}}
 	for {
 		result := testutil.RequireValue(s.continueSelection(request, unitWork))(t)
-		if result.ExecutionCount > 0 {
-			if result.ExecutionCount < 3 || result.FirstExecution.HasSelectionLimit() {
+		if result.EndIndex > 0 {
+			if result.EndIndex < 3 || result.FirstExecution.HasSelectionLimit() {
 				t.Fatalf("the result is %+v, expected a complete search with at least 3 executions", result)
 			}
 			return testutil.RequireValue(os.ReadFile(request.OutputPath))(t), partCount

@@ -58,11 +58,11 @@ const (
 	UnrecordedExecutions = "unrecorded_executions"
 )
 
-// IsDeferred reports whether e is a first execution whose further ones a job must still select and record.
-func (e Execution) IsDeferred() bool { return e.hasOnlyCoverage(DeferredExecutions) }
+// IsDeferred reports whether e is a first execution whose other schedules a job must still search.
+func (e Execution) IsDeferred() bool { return e.hasCoverage(DeferredExecutions) }
 
 // IsUnrecorded reports whether the trace of e has only the script and the servers, from which a job must still record all executions.
-func (e Execution) IsUnrecorded() bool { return e.hasOnlyCoverage(UnrecordedExecutions) }
+func (e Execution) IsUnrecorded() bool { return e.hasCoverage(UnrecordedExecutions) }
 
 // HasSelectionLimit reports whether e is a first execution with the coverage SelectionLimit.
 func (e Execution) HasSelectionLimit() bool { return e.hasCoverage(SelectionLimit) }
@@ -87,12 +87,11 @@ func (e Execution) HasCoveredPairs() bool {
 	return e.hasCoverage(CoveredPairs) || e.hasCoverage(StorageExecution)
 }
 
+// IsForStorage reports whether e has the coverage StorageExecution.
+func (e Execution) IsForStorage() bool { return e.hasCoverage(StorageExecution) }
+
 func (e Execution) hasCoverage(kind string) bool {
 	return slices.ContainsFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == kind })
-}
-
-func (e Execution) hasOnlyCoverage(kind string) bool {
-	return len(e.Coverage) == 1 && e.Coverage[0].Kind == kind
 }
 
 // RankErrorOffset is the Offset that tells the Mark of an error from those of a program.

@@ -13,7 +13,7 @@ import (
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
-// firstRecordingKind records the first execution of a large script beside a unit of selectionKind. The argument is the script.
+// firstRecordingKind records the deferred trace of a large script beside a unit of selectionKind. The argument is the script.
 const firstRecordingKind job.Kind[digest.Hash] = "record-first"
 
 func recordFirstExecution(
@@ -21,8 +21,10 @@ func recordFirstExecution(
 ) (job.Result, error) {
 	spec.Trace = script
 	result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MustDefer)
-	if result.Children = listFirstUnits(stored); stored.First.IsDeferred() {
-		result.Children = listExecutionUnits(stored.Hash, 1)
+	if stored.First.IsDeferred() {
+		startDeferredTrace(&result, stored, acceptsStorageExecutions(spec))
+	} else {
+		startTrace(&result, spec, stored)
 	}
 	return result, err
 }
@@ -35,8 +37,9 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	if spec.IsScript {
 		result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MayDefer)
 		mayRecordAgain := recording.NeedsAllExecutions(spec) || recording.RaisesSelectionBudget(spec, stored.First)
-		if result.Children = listFirstUnits(stored); stored.First.IsUnrecorded() {
-			selection := selectionKind.NewUnit(selectionArguments{Trace: stored.Hash}, stored.Hash)
+		if startTrace(&result, spec, stored); stored.First.IsUnrecorded() {
+			arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: acceptsStorageExecutions(spec)}
+			selection := selectionKind.NewUnit(arguments, stored.Hash)
 			result.Summary.Recording, result.Children = nil, []job.Unit{firstRecordingKind.NewUnit(spec.Trace, spec.Trace), selection}
 		} else if stored.ExecutionCount > 0 && mayRecordAgain && !stored.First.IsDeferred() {
 			result.Children = []job.Unit{{}}
@@ -51,13 +54,12 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	if header, err := trace.ReadHeader(tracePath); err == nil && header.Target == spec.Target.String() {
 		result, stored, err := recording.RecordOmittedExecutions(ctx, spec, environment, tracePath)
 		if result.Summary.Recording != nil || err != nil {
-			result.Children = listFirstUnits(stored)
+			startTrace(&result, spec, stored)
 			return result, err
 		}
-		if header.ExecutionCount == 1 {
-			if graph, err := graphsWithoutData.getGraph(spec, tracePath); err == nil && graph.Trace.Execution.IsDeferred() {
-				return job.Result{Children: listDeferredUnits(selectionArguments{Trace: spec.Trace})}, nil
-			}
+		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && first.Execution.IsDeferred() {
+			startTrace(&result, spec, recording.StoredTrace{Hash: spec.Trace, ExecutionCount: header.ExecutionCount, First: first.Execution})
+			return result, nil
 		}
 	}
 	result, err := dispatchUnit(ctx, spec, unit, environment)
@@ -79,13 +81,16 @@ func lacksScheduleSearch(tracePath string) bool {
 		len(first.Processes) > len(first.Servers)+1 && !slices.ContainsFunc(first.Execution.Coverage, statesCoverage)
 }
 
-// listFirstUnits returns the children of the unit that has stored the job's trace.
-func listFirstUnits(stored recording.StoredTrace) []job.Unit {
+// startTrace sets the children of the unit that has stored the job's trace.
+func startTrace(result *job.Result, spec job.Spec, stored recording.StoredTrace) {
 	switch {
 	case stored.First.IsDeferred():
-		return listDeferredUnits(selectionArguments{Trace: stored.Hash})
+		arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: stored.ExecutionCount > 1 && acceptsStorageExecutions(spec)}
+		result.Children = []job.Unit{selectionKind.NewUnit(arguments, stored.Hash)}
+		startDeferredTrace(result, stored, arguments.HasStorageExecutions)
 	case stored.ExecutionCount == 1:
-		return []job.Unit{{}}
+		result.Children = []job.Unit{{}}
+	default:
+		result.Children = listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
 	}
-	return listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
 }

@@ -17,10 +17,11 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
-// selectionKind runs beside the recording or the exploration of a first execution. It searches the other schedules, and then
-// records and starts the further executions. A costly search proceeds in rounds of children and a join of the same kind.
+// selectionKind runs beside the recording or the exploration of a deferred trace. It searches the other schedules, and then
+// records and starts the executions that the job lacks. A costly search proceeds in rounds of children and a join of the same kind.
 const selectionKind job.Kind[selectionArguments] = "selection"
 
 type selectionArguments struct {
@@ -32,6 +33,8 @@ type selectionArguments struct {
 	Part protocol.SelectionPart
 	// TestsOnlyApplication is that of trace.Workload.
 	TestsOnlyApplication bool
+	// HasStorageExecutions is that of protocol.SelectionRequest.
+	HasStorageExecutions bool
 }
 
 // selectionOutput is the blob that a unit of selectionKind passes to its children and to the join. Data is the
@@ -41,9 +44,27 @@ type selectionOutput struct {
 	Data []byte
 }
 
-// listDeferredUnits returns the first units of a trace whose only execution is deferred.
+// listDeferredUnits returns the first units of a trace whose first execution is deferred, and which explores no other.
 func listDeferredUnits(arguments selectionArguments) []job.Unit {
 	return append([]job.Unit{selectionKind.NewUnit(arguments, arguments.Trace)}, listExecutionUnits(arguments.Trace, 1)...)
+}
+
+// acceptsStorageExecutions reports whether a record command selects them as the job would. It does not know the job's options.
+func acceptsStorageExecutions(spec job.Spec) bool {
+	return !recording.NeedsAllExecutions(spec) && spec.Options.RunBudget == 0
+}
+
+// startDeferredTrace adds the units that explore stored, whose first execution is deferred, to result.
+func startDeferredTrace(result *job.Result, stored recording.StoredTrace, hasStorageExecutions bool) {
+	if !hasStorageExecutions {
+		stored.ExecutionCount = 1
+	} else {
+		stored.First.Coverage = slices.DeleteFunc(slices.Clone(stored.First.Coverage), func(entry sdktrace.ScheduleCoverage) bool {
+			return entry.Kind == sdktrace.DeferredExecutions
+		})
+		result.Summary.AddCoverage(finding.ListScheduleCoverage(stored.First)...)
+	}
+	result.Children = append(result.Children, listExecutionUnits(stored.Hash, stored.ExecutionCount)...)
 }
 
 func executeSelectionUnit(
@@ -90,13 +111,13 @@ func executeSelectionUnit(
 	result.Summary.AddCoverage(finding.ListScheduleCoverage(selected.FirstExecution)...)
 	result.Summary.DeferredError = selected.FirstError // Its recording on server processes normally reports it.
 	result.Summary.Merge(finding.DecodeContractSummary(selected.FirstExecution))
-	if selected.ExecutionCount == 1 {
+	if selected.StartIndex == selected.EndIndex {
 		return result, nil
 	}
 	result.Summary.Recording = &report.Recording{Revision: 2}
 	stored, err := recording.StoreTrace(ctx, spec, environment, request.OutputPath, &result)
 	if stored.ExecutionCount > 0 {
-		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[1:]
+		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[min(max(1, selected.StartIndex), stored.ExecutionCount):]
 	}
 	return result, err
 }
@@ -105,7 +126,7 @@ func executeSelectionUnit(
 func (a selectionArguments) readRequest(
 	ctx context.Context, environment job.Environment, blobs []digest.Hash,
 ) (protocol.SelectionRequest, error) {
-	request, outputs := protocol.SelectionRequest{Part: a.Part}, make([]selectionOutput, len(blobs))
+	request, outputs := protocol.SelectionRequest{Part: a.Part, HasStorageExecutions: a.HasStorageExecutions}, make([]selectionOutput, len(blobs))
 	for index, hash := range blobs {
 		data, err := job.ReadBlob(ctx, environment, hash)
 		if err == nil {

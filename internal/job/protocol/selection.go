@@ -12,8 +12,10 @@ const (
 
 // SelectionRequest asks for the further executions of a script. The target records the first again, in its own process.
 type SelectionRequest struct {
-	// OutputPath receives all executions, unless the first stays the only one.
+	// OutputPath receives all executions, unless none is new.
 	RecordRequest
+	// HasStorageExecutions means that the job explores those of a record command with DeferralVariable.
+	HasStorageExecutions bool
 	// Progress is empty at the start, and otherwise that of the previous SelectionResult.
 	Progress []byte
 	// Part, unless zero, is one of the Parts of that result, and asks only for its Outcomes.
@@ -31,9 +33,9 @@ type SelectionResult struct {
 	Outcomes []byte
 	Progress []byte
 	Parts    []SelectionPart
-	// ExecutionCount is 0 unless the recording is complete. FirstExecution then has the coverage that a deferred one lacks.
-	ExecutionCount int
-	FirstExecution trace.Execution
+	// The new executions have the indexes from StartIndex to before EndIndex. FirstExecution has the coverage that the job lacks.
+	StartIndex, EndIndex int
+	FirstExecution       trace.Execution
 	// FirstError is the error of the first execution.
 	FirstError string
 }
