@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
@@ -83,12 +84,13 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	if err != nil {
 		return result, err
 	}
-	isUnchanged, err := u.compareEffects(tracePath)
-	if err != nil {
-		return result, err
-	}
-	if !isUnchanged {
-		return job.Result{Error: "the insertions change what the script writes"}, nil
+	// A sync has no side effect in the script, so it can only select another of the schedules.
+	if slices.ContainsFunc(request.Insertions, script.Insertion.IsBarrier) {
+		if isUnchanged, err := u.compareEffects(tracePath); err != nil {
+			return result, err
+		} else if !isUnchanged {
+			return job.Result{Error: "the insertions change what the script writes"}, nil
+		}
 	}
 	result.Summary.Recording = &report.Recording{Trace: hash}
 	switch {

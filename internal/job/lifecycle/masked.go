@@ -135,7 +135,7 @@ func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isCom
 			return leaf.Limit != nil ||
 				leaf.Failure.Layer == task.Application && m.failedFiles[finding.GetPathPattern(leaf.Failure.File)] != isFailedFile
 		})
-		for _, found := range explain.Explain(m.table, classes).ListFindings() {
+		for _, found := range explain.FindCauses(m.table, classes) {
 			if found.Layer != string(task.Application) {
 				continue
 			}

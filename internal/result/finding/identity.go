@@ -191,6 +191,9 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	enclosing := frames[:countEnclosingFrames(t, o, frames)]
 	offset := source.FormatConstantOffset(frames[0])
 	commit, _ := findCommitCall(t, all[slices.IndexFunc(all, func(index int) bool { return &t.Calls[index] == call })])
+	for index := 0; commit == nil && index < len(all) && role == unsyncedRole; index++ { // A race may decide which rank commits.
+		commit, _ = findCommitCall(t, all[index])
+	}
 	getPattern, context := findConstantNames(t).getPattern, []string{offset, "", ""}
 	if commit != nil {
 		context[1], context[2] = commit.Name, getPattern(commit.Path)
