@@ -27,11 +27,15 @@ func VerifyGuarantees(
 		return kept, err
 	}
 	kept.AtomicSizes = declared.AtomicSizes && v.hasAtomicSizes()
-	if declared.AtomicSizes = kept.AtomicSizes; v.keepsGuarantees(declared, guard.True) {
+	if declared.AtomicSizes != kept.AtomicSizes {
+		declared.AtomicSizes = false
+		h = v.rebuildHistory(declared)
+	}
+	if v.keepsGuarantees(h, guard.True) {
 		return declared, nil
 	}
 	// A crash that breaks the contract is a finding, and says nothing about the guarantees.
-	keepsContract := table.Or(v.listViolations(kept)...).Not()
+	keepsContract := table.Or(v.listViolations(v.rebuildHistory(kept))...).Not()
 	for _, add := range []func(*trace.Guarantees){
 		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
 		func(g *trace.Guarantees) { g.OrdersSector = declared.OrdersSector },
@@ -40,7 +44,7 @@ func VerifyGuarantees(
 		func(g *trace.Guarantees) { g.SyncedRenames = declared.SyncedRenames },
 	} {
 		extended := kept
-		if add(&extended); extended != kept && v.keepsGuarantees(extended, keepsContract) {
+		if add(&extended); extended != kept && v.keepsGuarantees(v.rebuildHistory(extended), keepsContract) {
 			kept = extended
 		}
 	}
@@ -68,6 +72,11 @@ func (v *verifier) buildHistory(guarantees trace.Guarantees) (*history, error) {
 	return newHistory(g.Trace, calls, guarantees)
 }
 
+func (v *verifier) rebuildHistory(guarantees trace.Guarantees) *history {
+	h, _ := v.buildHistory(guarantees) // The error does not depend on guarantees.
+	return h
+}
+
 func (v *verifier) isPossible(condition guard.Guard) bool {
 	return v.solver.Solve(condition, verificationStepBudget, nil) != guard.Unsatisfiable
 }
@@ -92,8 +101,8 @@ func (v *verifier) hasAtomicSizes() bool {
 	return !slices.ContainsFunc(others, v.isPossible)
 }
 
-func (v *verifier) keepsGuarantees(guarantees trace.Guarantees, crashes guard.Guard) bool {
-	return !slices.ContainsFunc(v.listViolations(guarantees), func(violation guard.Guard) bool {
+func (v *verifier) keepsGuarantees(h *history, crashes guard.Guard) bool {
+	return !slices.ContainsFunc(v.listViolations(h), func(violation guard.Guard) bool {
 		return v.isPossible(v.table.And(crashes, violation))
 	})
 }
@@ -129,8 +138,7 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 }
 
 // listViolations returns, for each value of a register, the crashes that have it after a later change has persisted.
-func (v *verifier) listViolations(guarantees trace.Guarantees) (violations []guard.Guard) {
-	h, _ := v.buildHistory(guarantees) // The error does not depend on guarantees.
+func (v *verifier) listViolations(h *history) (violations []guard.Guard) {
 	registers := v.listRegisters(h)
 	// A value that a register has had before shows a change only together with the result of the first pass.
 	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil))

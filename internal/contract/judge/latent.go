@@ -35,7 +35,9 @@ func (e *evaluation) verifyGuarantees() {
 	if e.item.IsKnownClass {
 		return
 	}
-	if e.item.Guarantees = e.selector.Progress.Guarantees; e.hasSeveralRanks() {
+	// If no calls conflict, the class has the first execution too, which is verified.
+	hasFirstExecution := e.selector.Progress.ItemCount == 0 && len(e.class.Edges) == 0
+	if e.item.Guarantees = e.selector.Progress.Guarantees; e.hasSeveralRanks() && !hasFirstExecution {
 		e.item.Guarantees = e.selector.oracle.VerifyGuarantees(e.class.Trace, e.item.Guarantees)
 	}
 }
