@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"go/token"
 	"runtime"
-	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -29,10 +28,8 @@ type diskEvent struct {
 type tracedDisk struct {
 	disk.Disk
 	// monitor is nil for a disk that no server owns.
-	monitor *orderMonitor
-	// checksStack detects a call from a goroutine that a task waits for.
-	checksStack bool
-	logEvent    func(diskEvent)
+	monitor  *orderMonitor
+	logEvent func(diskEvent)
 	// retainPayload, unless nil, replaces bytes.Clone for the data of a write.
 	retainPayload func(data []byte) []byte
 	// injectError, unless nil, precedes each call.
@@ -45,18 +42,9 @@ type immutableWriter interface {
 	WriteImmutableAt(path string, data []byte, offset int64) error
 }
 
-// siteStackDepth is enough frames to reach callOrdered from most disk calls.
-const siteStackDepth = 12
-
 // logCall runs call and logs event. It must be called directly by the method whose caller is the event's site.
 func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
-	var addresses [siteStackDepth]uintptr
-	callers := addresses[:1]
-	if d.checksStack {
-		callers = addresses[:]
-	}
-	callers = callers[:runtime.Callers(3, callers)]
-	if d.monitor != nil && (!d.monitor.isRunning.Load() || d.checksStack && !slices.Contains(callers, orderedCallAddress)) {
+	if d.monitor != nil {
 		if err := d.monitor.checkCall(2); err != nil {
 			return err
 		}
@@ -66,12 +54,24 @@ func (d *tracedDisk) logCall(event diskEvent, call func() error) error {
 	if err := call(); err != nil {
 		return cmp.Or(injectedErr, err)
 	}
-	event.Site = getSite(callers[0])
-	for skip := 3; isDiskWrapper(event.Site.Function); skip++ {
-		event.Site = GetCallerSite(skip)
-	}
+	event.Site = findDiskCallSite()
 	d.logEvent(event)
 	return injectedErr
+}
+
+// findDiskCallSite returns the innermost line outside the wrappers of the method that has called logCall.
+func findDiskCallSite() (site Site) {
+	var addresses [3]uintptr
+	// Most calls have no wrapper, and each frame costs time.
+	for skip, callers := 4, addresses[:1]; ; skip, callers = skip+len(callers), addresses[:] {
+		clear(callers)
+		runtime.Callers(skip, callers)
+		for _, address := range callers {
+			if site = getSite(address); !isDiskWrapper(site.Function) {
+				return site
+			}
+		}
+	}
 }
 
 // isDiskWrapper reports whether function is an exported method of disk.Observed, or of a type whose name

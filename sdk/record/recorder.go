@@ -177,7 +177,6 @@ func (r *recorder) runJob(ctx context.Context, job Job, selected plan) error {
 // attachServer connects the disk of a server in this process to r.
 func (r *recorder) attachServer(server int) {
 	traced := r.endpoints[server].inProcess
-	traced.disk.checksStack = !r.isDryRun
 	traced.disk.retainPayload = func(data []byte) []byte {
 		return r.retainPayload(int32(server), r.getTask(traced.current.id).call, data)
 	}

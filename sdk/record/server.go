@@ -101,7 +101,7 @@ func startTracedServer(local disk.Disk, start hostedStartFunction) (*tracedServe
 
 func newTracedServer(local disk.Disk, start hostedStartFunction) *tracedServer {
 	s := &tracedServer{start: start, monitor: newOrderMonitor(), current: &serverTask{}}
-	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, checksStack: true, logEvent: s.logEvent}
+	s.disk = &tracedDisk{Disk: local, monitor: s.monitor, logEvent: s.logEvent}
 	return s
 }
 

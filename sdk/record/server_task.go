@@ -76,6 +76,7 @@ func (s *tracedServer) callFunction(function func() ([]byte, error)) (response [
 
 func (s *tracedServer) resumeTask(task *serverTask) error {
 	s.current = task
+	s.monitor.countGoroutines()
 	task.next()
 	switch {
 	case task.function != nil:

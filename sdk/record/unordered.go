@@ -53,6 +53,8 @@ type orderMonitor struct {
 	labels context.Context
 	// initialGoroutineCount is that of the process before the server started.
 	initialGoroutineCount int
+	// runningGoroutineCount is that of the process when the server last got control.
+	runningGoroutineCount atomic.Int64
 	isRunning             atomic.Bool
 	violation             atomic.Pointer[error]
 }
@@ -69,15 +71,21 @@ func newOrderMonitor() *orderMonitor {
 func (m *orderMonitor) runOrdered(function func()) {
 	pprof.SetGoroutineLabels(m.labels)
 	defer pprof.SetGoroutineLabels(context.Background())
+	m.countGoroutines()
 	m.isRunning.Store(true)
 	defer m.isRunning.Store(false)
 	callOrdered(function)
 }
 
+func (m *orderMonitor) countGoroutines() {
+	m.runningGoroutineCount.Store(int64(runtime.NumGoroutine()))
+}
+
 // checkCall returns an error, which also ends the recording, unless the caller runs inside runOrdered.
 // skip is as for runtime.Caller, and selects the line that the error names.
 func (m *orderMonitor) checkCall(skip int) error {
-	if m.isRunning.Load() && isInOrderedCall() {
+	// Only a new goroutine needs the stack. checkIdle reports one that the server has kept from an earlier step.
+	if m.isRunning.Load() && (int64(runtime.NumGoroutine()) == m.runningGoroutineCount.Load() || isInOrderedCall()) {
 		return nil
 	}
 	site := GetCallerSite(skip + 1)

@@ -2,9 +2,11 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,7 +23,7 @@ const (
 	firstLongArgument = 24
 )
 
-// layout describes a type that consists of booleans, integers, strings, slices and structs without options.
+// layout describes a type that consists of booleans, integers, strings, slices, arrays, pointers and structs without options.
 type layout struct {
 	kind reflect.Kind
 	// element is nil for a slice of bytes.
@@ -67,7 +69,8 @@ func newLayout(described reflect.Type, remainingDepth int) *layout {
 		return &layout{kind: reflect.Uint}
 	case kind == reflect.Struct:
 		return newStructLayout(described, remainingDepth-1)
-	case kind == reflect.Slice && described.Elem().Kind() != reflect.Uint8:
+	case kind == reflect.Pointer && described.Elem().Kind() != reflect.Pointer,
+		(kind == reflect.Slice || kind == reflect.Array) && described.Elem().Kind() != reflect.Uint8:
 		if element := newLayout(described.Elem(), remainingDepth-1); element != nil {
 			return &layout{kind: kind, element: element}
 		}
@@ -91,12 +94,17 @@ func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 			majorType = arrayType
 			continue
 		}
+		if !field.IsExported() && !field.Anonymous && field.Tag == "" {
+			continue
+		}
 		added := fieldLayout{layout: newLayout(field.Type, remainingDepth), index: index}
-		if added.layout == nil || !field.IsExported() || field.Anonymous || field.Tag != "" {
+		name := cmp.Or(field.Tag.Get("json"), field.Name)
+		hasOptions := field.Tag != "" && field.Tag != reflect.StructTag(`json:"`+name+`"`) || strings.ContainsAny(name, ",-")
+		if added.layout == nil || !field.IsExported() || field.Anonymous || hasOptions {
 			return nil
 		}
 		if majorType == mapType {
-			added.key = append(appendHead(make([]byte, 0, 32), textType, uint64(len(field.Name))), field.Name...)
+			added.key = append(appendHead(make([]byte, 0, 32), textType, uint64(len(name))), name...)
 		}
 		result.fields = append(result.fields, added)
 	}

@@ -80,6 +80,9 @@ func parseHead(data []byte) (majorType byte, argument uint64, length int) {
 func (l *layout) countPayloadBytes(value reflect.Value) (count int) {
 	const maxHeadLength = 9
 	switch {
+	case l.kind == reflect.Pointer && value.IsNil():
+	case l.kind == reflect.Pointer:
+		return l.element.countPayloadBytes(value.Elem())
 	case l.element != nil:
 		for index := range value.Len() {
 			count += l.element.countPayloadBytes(value.Index(index))
@@ -116,8 +119,10 @@ func (l *layout) appendValue(data []byte, value reflect.Value, pieces *[][]byte)
 			data = field.appendValue(append(data, field.key...), value.Field(field.index), pieces)
 		}
 		return data
-	case value.IsNil():
+	case l.kind != reflect.Array && value.IsNil():
 		return appendHead(data, simpleType, nullValue)
+	case l.kind == reflect.Pointer:
+		return l.element.appendValue(data, value.Elem(), pieces)
 	case l.element == nil && pieces != nil && value.Len() >= minimumPieceLength:
 		data = appendHead(data, bytesType, uint64(value.Len()))
 		*pieces = append(*pieces, slices.Clip(data), value.Bytes())
@@ -145,6 +150,12 @@ func (l *layout) decodeValue(data []byte, value reflect.Value, retain retainFunc
 		return data, isDecoded
 	}
 	majorType, argument, length := parseHead(data)
+	if l.kind == reflect.Pointer && (majorType != simpleType || argument != nullValue) {
+		if value.IsNil() {
+			value.Set(reflect.New(value.Type().Elem()))
+		}
+		return l.element.decodeValue(data, value.Elem(), retain)
+	}
 	switch data = data[length:]; {
 	case length == 0:
 		return nil, false
@@ -165,9 +176,12 @@ func (l *layout) decodeValue(data []byte, value reflect.Value, retain retainFunc
 }
 
 func (l *layout) decodeElements(data []byte, value reflect.Value, count int, retain retainFunction) (rest []byte, isDecoded bool) {
-	value.SetZero()
-	value.Grow(count)
-	value.SetLen(count)
+	if value.SetZero(); l.kind == reflect.Slice {
+		value.Grow(count)
+		value.SetLen(count)
+	} else if count != value.Len() {
+		return nil, false
+	}
 	for index := range count {
 		if data, isDecoded = l.element.decodeValue(data, value.Index(index), retain); !isDecoded {
 			break
@@ -185,7 +199,7 @@ func (l *layout) setScalar(value reflect.Value, majorType byte, argument uint64)
 		value.SetInt(int64(argument) ^ -int64(majorType))
 	case l.kind == reflect.Bool && majorType == simpleType && (argument == falseValue || argument == trueValue):
 		value.SetBool(argument == trueValue)
-	case l.kind == reflect.Slice && majorType == simpleType && argument == nullValue:
+	case (l.kind == reflect.Slice || l.kind == reflect.Pointer) && majorType == simpleType && argument == nullValue:
 		value.SetZero()
 	default:
 		return false

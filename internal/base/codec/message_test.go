@@ -12,22 +12,26 @@ import (
 type plainEntry struct {
 	Identifier uint64
 	Kind       uint8
-	Count      int16
+	Count      int16 `json:"n"`
 }
 
 type plainFields struct {
-	Offset  int64
-	IsSet   bool
-	Name    string
-	Data    []byte
-	Units   [][]byte
-	Entries []plainEntry
+	Offset   int64
+	IsSet    bool
+	Name     string
+	Data     []byte
+	Units    [][]byte
+	Entries  []plainEntry
+	Optional *plainEntry
+	Counts   *[3]uint64
+	Pair     [2]int
 }
 
 type plainMessage struct {
 	_      struct{} `cbor:",toarray"`
 	Fields plainFields
 	Entry  plainEntry
+	_      int
 }
 
 func TestMessageCoderAgreesWithTheLibrary(t *testing.T) {
@@ -57,7 +61,7 @@ func TestTypesWithOptionsHaveNoLayout(t *testing.T) {
 	for _, pointer := range []any{
 		&struct{ Time time.Time }{}, &struct{ plainEntry }{}, &recursive{}, &struct{ Values map[int]int }{},
 		&struct {
-			Name string `json:"name"`
+			Name string `json:"name,omitempty"`
 		}{},
 	} {
 		if getLayout(reflect.ValueOf(pointer)) != nil {
