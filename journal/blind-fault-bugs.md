@@ -8,7 +8,8 @@ that had read only stripefs, the checkpoint library, the manual and the existing
 
 ## Method
 
-A whole quick suite took 2,400 core-seconds on a loaded machine, of which its workloads with faults took 250. The designs ran the whole suite.
+A whole quick suite took 2,400 core-seconds on a loaded machine, of which its workloads with faults took 250. Four designs ran the whole suite;
+`checkpoint-rewrite` first ran as the bugs did.
 The bugs ran only the workloads with faults, in a build whose root unit keeps one range of the others. Those have no failed call and
 do not run the restart protocol, so they cannot reach the five false passes. `go test ./test/designs -quick-suite -timeout 0` runs everything whole.
 
@@ -27,6 +28,7 @@ was expected as "recovery ...", and is "task returned an error if a metadata ser
 
 Each needs a second condition beside its fault. `internal/recorder/variants.go` adds those conditions, and all five are now found.
 The two workloads that find the races were written for them, so the score after the fix is not an independent one.
+The first finding of `mirror-trim-not-repeated` names a failed sync, which starts the same repair as a restart; its expected title now allows that.
 
 ## Later bugs
 
