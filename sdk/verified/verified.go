@@ -22,7 +22,7 @@ type classContext interface {
 	GetSectorSize(server int) int64
 	EvaluateRecord(key string, function func(task.Context) (string, error)) (string, error)
 	MatchChecksum(
-		key string, algorithm checksum.Algorithm, sum checksum.Sum, listElements, listFollowing func() []task.Element,
+		key string, algorithm checksum.Algorithm, sum checksum.Sum, offset int64, listElements, listFollowing func() []task.Element,
 	) (content checksum.Content, isMatch, isDecided bool)
 }
 
@@ -133,7 +133,7 @@ func (q rangeQuery) matchContent(context task.Context) (content checksum.Content
 	if q.isRecord {
 		listFollowing = nil
 	}
-	content, isMatch, isDecided := getClassContext(context).MatchChecksum(q.getKey(), q.algorithm, q.sum,
+	content, isMatch, isDecided := getClassContext(context).MatchChecksum(q.getKey(), q.algorithm, q.sum, q.offset,
 		func() []task.Element { return q.file.ListElements(q.offset, end) }, listFollowing)
 	if isDecided && (!isMatch || content != nil || !q.returnsData) {
 		return content, isMatch, nil

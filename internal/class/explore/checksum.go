@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // This file holds what package verified asks of the class engine.
@@ -31,12 +33,13 @@ type checksumMatch struct {
 // MatchChecksum reports whether the concatenated results of the elements have the checksum sum, with one decision per
 // matching content instead of one per element. content may be nil for a match. Unless isDecided, the caller must
 // read the elements. listFollowing returns those of the data after them. It is nil for a record, which is written
-// together with its sum, so that the file has held every preimage. key identifies all arguments.
+// together with its sum, so that the file has held every preimage. offset is that of the first element in its file.
+// key identifies all arguments.
 func (x *explorer) MatchChecksum(
-	key string, algorithm checksum.Algorithm, sum checksum.Sum, listElements func() []task.Element, listFollowing func() []task.Element,
+	key string, algorithm checksum.Algorithm, sum checksum.Sum, offset int64, listElements, listFollowing func() []task.Element,
 ) (content checksum.Content, isMatch, isDecided bool) {
 	match := getQueryResult(x, queryKey{checksumQuery, key}, func() *checksumMatch {
-		return x.buildChecksumMatch(algorithm, sum, listElements(), listFollowing)
+		return x.buildChecksumMatch(algorithm, sum, offset, listElements(), listFollowing)
 	})
 	if x.engine.BranchOnCondition(match.undecided) {
 		return nil, false, false
@@ -97,14 +100,39 @@ func (p pieceTable) isHistoryComplete() bool {
 	return true
 }
 
+// addFailedWrite adds the preimage of sum as a last version that no crash has, if a failed call has tried to write it at offset.
+func (x *explorer) addFailedWrite(pieces *pieceTable, algorithm checksum.Algorithm, sum checksum.Sum, offset int64) {
+	length := 0
+	for _, variants := range pieces.variants {
+		length += len(variants[0])
+	}
+	calls := x.table.GetGraph().Trace.Calls
+	index := slices.IndexFunc(calls, func(call trace.Call) bool {
+		start := int(offset - call.Offset)
+		return call.HasFailed() && start >= 0 && start+length <= len(call.Data) && algorithm.ComputeSum(string(call.Data[start:][:length])) == sum
+	})
+	if index < 0 {
+		return
+	}
+	data := string(calls[index].Data[offset-calls[index].Offset:])
+	for piece, variants := range pieces.variants {
+		written := data[:len(variants[0])]
+		if data = data[len(written):]; !slices.Contains(variants, written) {
+			pieces.variants[piece], pieces.guards[piece] = append(variants, written), append(pieces.guards[piece], guard.False)
+		}
+		pieces.history = append(pieces.history, checksum.Change{Time: math.MaxInt32, Piece: piece, Value: slices.Index(pieces.variants[piece], written)})
+	}
+}
+
 func (x *explorer) buildChecksumMatch(
-	algorithm checksum.Algorithm, sum checksum.Sum, elements []task.Element, listFollowing func() []task.Element,
+	algorithm checksum.Algorithm, sum checksum.Sum, offset int64, elements []task.Element, listFollowing func() []task.Element,
 ) *checksumMatch {
 	pieces := x.listPieces(elements)
 	match := &checksumMatch{undecided: guard.True}
 	if pieces.failed == guard.True {
 		return match
 	}
+	x.addFailedWrite(&pieces, algorithm, sum, offset)
 	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
 	products, isDecided := mixtures.MatchStoredSum(sum, x.occursAtTear)
 	if slices.ContainsFunc(products, func(product checksum.Product) bool {
