@@ -268,3 +268,12 @@ func TestSecondCrashesIncludeEveryRealOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondCrashesIncludeTheBytesThatReturnAfterATruncateOnBtrfs(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{7310024, 7311243, 7314709} {
+		for random, pairCount := rand.New(rand.NewPCG(seed, 3)), 0; pairCount == 0; {
+			_, pairCount = compareOutcomes(t, drawOutcomeScript(random), seed)
+		}
+	}
+}
