@@ -2,7 +2,6 @@
 package local
 
 import (
-	"container/heap"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +22,8 @@ const (
 // ExecuteFunc computes one unit. It returns an error only for a cause that a retry may remove.
 type ExecuteFunc func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error)
 
-// Pool executes the units of all its jobs on a fixed number of goroutines, in the order of
-// unitQueue. It is safe for concurrent use.
+// Pool executes the units of all its jobs on a fixed number of goroutines. Half of those use compareByService, so that
+// no small job waits for a large one, and the others compareByCost. It is safe for concurrent use.
 type Pool struct {
 	ctx     context.Context
 	execute ExecuteFunc
@@ -61,8 +60,12 @@ type jobState struct {
 func StartPool(ctx context.Context, parallelism int, execute ExecuteFunc) *Pool {
 	p := &Pool{ctx: ctx, execute: execute, jobs: map[job.Spec]*jobState{}}
 	p.changed.L = &p.mutex
-	for range parallelism {
-		p.workers.Go(p.runWorker)
+	for index := range parallelism {
+		compare := compareByService
+		if index%2 == 1 {
+			compare = compareByCost
+		}
+		p.workers.Go(func() { p.runWorker(compare) })
 	}
 	return p
 }
@@ -96,12 +99,12 @@ func (p *Pool) Wait() {
 func (p *Pool) enqueueUnit(state *jobState, path string) {
 	state.pendingCount++
 	priority := job.Priority{EarlierUnitCount: state.unitCount, Cost: state.report.GetCost(state.cost)}
-	heap.Push(&p.queue, queuedUnit{state, path, state.spec.Resolve(&state.report.Summary), state.tree.Pending[path], priority})
+	p.queue = append(p.queue, &queuedUnit{state, path, state.spec.Resolve(&state.report.Summary), state.tree.Pending[path], priority})
 	state.unitCount++
 	p.changed.Signal()
 }
 
-func (p *Pool) runWorker() {
+func (p *Pool) runWorker(compare func(a, b *queuedUnit) int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for {
@@ -112,7 +115,7 @@ func (p *Pool) runWorker() {
 			}
 			p.changed.Wait()
 		}
-		next := heap.Pop(&p.queue).(queuedUnit)
+		next := p.queue.takeUnit(compare)
 		p.runningCount++
 		p.mutex.Unlock()
 		result, err := p.executeUntilStopped(next)

@@ -94,26 +94,37 @@ func TestEqualSpecsRunOnce(t *testing.T) {
 	}
 }
 
-func TestJobsAlternateWithTheMostCostlyFirst(t *testing.T) {
+func TestJobsAlternateWithTheCheapestFirst(t *testing.T) {
 	var order []byte
 	var queued sync.WaitGroup
 	queued.Add(1)
 	pool := StartPool(t.Context(), 1, func(_ context.Context, spec job.Spec, unit job.Unit) (result job.Result, _ error) {
 		queued.Wait()
-		order = append(order, spec.Trace[0])
-		if len(unit.Payload) == 0 && spec.Trace[0] >= 5 {
-			result.Children = slices.Repeat([]job.Unit{{Payload: []byte{0}}}, job.EarlyUnitCount+1)
+		order, result.Summary.Statistics.CPUSeconds = append(order, spec.Trace[0]), serviceQuantum/2
+		if len(unit.Payload) == 0 && spec.Trace[0] != 9 {
+			result.Children = slices.Repeat([]job.Unit{{Payload: []byte{0}}}, 3)
 		}
 		return result, nil
 	})
-	for _, cost := range []byte{9, 1, 5, 3} {
+	for _, cost := range []byte{1, 9, 5} {
 		pool.Add(job.Spec{Trace: digest.Hash{cost}}, int64(cost), func(report.Report) {})
 	}
 	queued.Done()
 	pool.Wait()
-	earlyUnits := slices.Concat(slices.Repeat([]byte{9}, job.EarlyUnitCount), slices.Repeat([]byte{5}, job.EarlyUnitCount), []byte{3, 1})
-	if !slices.Equal(order, append(earlyUnits, 9, 9, 5, 5)) {
-		t.Errorf("order = %v", order)
+	if expected := []byte{1, 1, 5, 5, 9, 1, 1, 5, 5}; !slices.Equal(order, expected) {
+		t.Errorf("the order is %v, expected %v", order, expected)
+	}
+}
+
+func TestMostCostlyJobIsFirstWithinItsRound(t *testing.T) {
+	var queue unitQueue
+	for _, priority := range []job.Priority{{Cost: 1}, {EarlierUnitCount: job.EarlyUnitCount, Cost: 9}, {Cost: 5}} {
+		queue = append(queue, &queuedUnit{priority: priority})
+	}
+	for _, expected := range []int64{5, 1, 9} {
+		if actual := queue.takeUnit(compareByCost).priority.Cost; actual != expected {
+			t.Errorf("the next unit has the cost %d, expected %d", actual, expected)
+		}
 	}
 }
 

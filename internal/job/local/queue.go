@@ -2,9 +2,13 @@ package local
 
 import (
 	"cmp"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/job"
 )
+
+// serviceQuantum is the processor time, in seconds, within which most jobs have their findings.
+const serviceQuantum = 2
 
 type queuedUnit struct {
 	job      *jobState
@@ -14,24 +18,22 @@ type queuedUnit struct {
 	priority job.Priority
 }
 
-// unitQueue is a heap.Interface in the order of job.Priority. The units of one job keep their order.
-type unitQueue []queuedUnit
+// unitQueue holds the units in the order of their arrival, which decides between equal ones.
+type unitQueue []*queuedUnit
 
-func (q unitQueue) Len() int { return len(q) }
+// compareByCost starts long critical paths early.
+func compareByCost(a, b *queuedUnit) int { return a.priority.Compare(b.priority) }
 
-func (q unitQueue) Less(i, j int) bool {
-	a, b := q[i].priority, q[j].priority
-	return cmp.Or(a.Compare(b), cmp.Compare(a.EarlierUnitCount, b.EarlierUnitCount)) < 0
+// compareByService prefers the jobs that have used the least time, and among those the cheapest.
+func compareByService(a, b *queuedUnit) int {
+	countQuanta := func(u *queuedUnit) int { return int(u.job.report.Statistics.CPUSeconds / serviceQuantum) }
+	return cmp.Or(cmp.Compare(countQuanta(a), countQuanta(b)), cmp.Compare(a.priority.Cost, b.priority.Cost))
 }
 
-func (q unitQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-
-func (q *unitQueue) Push(unit any) { *q = append(*q, unit.(queuedUnit)) }
-
-func (q *unitQueue) Pop() any {
-	last := len(*q) - 1
-	unit := (*q)[last]
-	(*q)[last] = queuedUnit{}
-	*q = (*q)[:last]
-	return unit
+// takeUnit removes and returns the least unit. q must not be empty.
+func (q *unitQueue) takeUnit(compare func(a, b *queuedUnit) int) queuedUnit {
+	next := slices.MinFunc(*q, compare)
+	index := slices.Index(*q, next)
+	*q = slices.Delete(*q, index, index+1)
+	return *next
 }
