@@ -50,3 +50,18 @@ in the stock interpreter, which is the audit's reference.
 The second trace is not stored, so the fix unit asks the target for the calls of the witness's restart, and places syncs among them as
 it does in `run`. Where both share the faulty code, the early trial has removed both findings, and no further trial runs. Otherwise the
 job gains a trial after its second crashes: the path of 7102-005 grew from 1.4 to 2.1 s.
+
+## The failing jobs of a coordinated night
+
+Single profiles of 58 failing jobs of `--coordinated --seed 4801`, 144 core-seconds, on a loaded machine:
+
+| step | core-seconds | change |
+| --- | --- | --- |
+| test of the guarantees | 9.2 | 5.7, once a class without conflicts relies on the test of the first execution, and one history serves both steps |
+| exploration of recorded executions by the selection | 8.5 | none. Skipping the samples of second crashes that known rules exclude saved 3.6% on 55 jobs with a `restart`, but lost files of a finding, and was removed |
+| whole images | 7.7 | none |
+| search past a failure | 6.3 | none. It could skip the executions for the file system's layer, and would miss a masked failure that needs their placement |
+| explanation, with the assumptions | 3.6 | none |
+
+The trials of the 34 jobs that have some take 16.5 of their 58 core-seconds. A trial on the contract graph alone would take a quarter of that, but would call
+a sync tested on a build whose sync is broken.

@@ -50,6 +50,26 @@ The inner cause cannot be a finding. `not exists(marker) or not holds(data)` has
 `not exists(marker)`. The data is a second mistake if the fix creates the marker in the setup, and none if the fix lets the check accept
 a missing marker. No crash tells the two apart, so no witness can show it. It becomes a finding once a fix makes it one.
 
+## Rules of `restart` from the formula
+Restarting servers for each remaining pair gave `none` where only the contract has the pair, such as a lost `truncate` in `download_resume`.
+A remaining pair now gives its rule itself: the first call that is incomplete, and the last that has an effect. No server runs for the proof.
+The rules of a mistake that `run` and `restart` share had an ID that no finding has, and now go to the finding of `run`.
+
+## Large findings
+Of 68 findings in the failing jobs of `--coordinated --seed 4801`, three had `none`. One was the above.
+
+| job | cause | change |
+|---|---|---|
+| 16 ranks in one shared file | The order drops the `create` from most classes, so each of 33 counterexamples gave an edge of its own. | An atomicity takes its triggers from all classes: 1 counterexample. For `before`, the same gave worse rules. |
+| 60 MB of JSON with CRCs | Six classes used up the budget. | The budget grows with the graph. |
+
+Replacing each forced literal by "it or its trigger", as the confirmation does, made the proofs of that JSON job slower: 9.3 against 6.4 core-seconds.
+
+## Test
+`TestAssumptionsAndLatentFindingsAgreeWithEnumeration` applies the rules to the enumerated states of real executions in random placements. With
+`-cases 400` they exclude all 1,330,806 failing states, and the 22 latent findings agree with the enumerated bare contract. Its first model of a
+write lacked the size that another rank's write had set, and so rejected 2 of the 400.
+
 ## What failed
 - Edges alone accepted a `restart` that destroys another file after the same crash. Such rules now name the damaged files.
 - Edges alone made the two builds that skip the sync of small and of large writes equal. Disk writes now have their length.

@@ -66,3 +66,9 @@ file although the restart was at fault. It said that no tried set works when non
 trial of all fixes together still had its finding, which another finding had hidden.
 The comparison of a trial's effects had read both traces without their data, so a barrier that made a rank copy other bytes of the same
 length was "tested". It now reads the data, except above 16 MiB in a trial that inserts only syncs. See failing-job-chain.md for when trials start.
+
+## Races
+
+A sync can let another rank win a race. The comparison of the effects by rank then rejected each trial, in four rounds, and the advice for an
+elected leader was "No tested sync helped". It now ignores ranks, and runs only if a barrier is inserted, since a sync has no side effect in the
+script. The critical path of `s4801-006-leader_election` fell from 9.8 to 3.6 s. The ID of its finding had also depended on the winner.

@@ -13,7 +13,7 @@ import (
 
 // damagedFiles has the files of forms whose check does not name them.
 var damagedFiles = map[string]string{
-	"directory_rotation-no_fallback":          "/output/current /output/current/step",
+	"directory_rotation-no_fallback":          "/output/current /output/current/step /output/current/tile.0 /output/current/tile.1",
 	"gathered_field-no_sync":                  "/field/1.0 /field/1.1 /field/2.0 /field/2.1 /field/3.0 /field/3.1",
 	"incomplete_directory-lock_removed_first": "/steps/1/part.0 /steps/1/part.1 /steps/2/part.0 /steps/2/part.1 /steps/3/part.0 /steps/3/part.1",
 	"index_rebuild-stale_index":               "/db/index",

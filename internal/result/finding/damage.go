@@ -43,24 +43,15 @@ func (c Cause) SplitNodes() (missing, present persistence.Node) {
 	return c.First, c.Second
 }
 
-// newComparison returns nil if the cause of x shows all its damaged files. A restart function that fails has not
+// newComparison returns nil if failure names all its damaged files. A restart function that fails has not
 // reached its other files, so their differences are no damage.
 func newComparison(g *persistence.Graph, failure task.Failure, x Example) *report.Comparison {
 	hasRestart := runsRestart(g.Trace, failure.Layer)
 	if failure.Layer != task.Application || hasRestart && failure.Damage != checkDamage || !hasRestart && hasFile(failure) {
 		return nil
 	}
-	reference, isChanged := buildRepairedCrash(g, x), map[uint64]bool{}
-	for node := range reference.GetNodes() {
-		if call := GetCall(g, task.Application, node); call != nil && g.IsPersist(node) && !x.Witness.Contains(node) {
-			isChanged[call.FileID] = true
-		}
-	}
-	if !hasRestart && len(isChanged) < 2 {
-		return nil
-	}
 	comparison := &report.Comparison{}
-	if !slices.Equal(reference, x.Witness) {
+	if reference := buildRepairedCrash(g, x); !slices.Equal(reference, x.Witness) {
 		comparison.References = append(comparison.References, g.EncodeCrash(reference))
 	}
 	// After a restart, a later crash also has newer versions of intact files.
