@@ -1,6 +1,6 @@
 // Command counting runs the units of each trace's or script's job, and prints what they cost and how long their longest chain is.
 //
-//	go run ./bench/counting -target bin/stripefs [-budget N] [-workers N] [-every N] [-reuse] [-units] [-json FILE] INPUT...
+//	go run ./bench/counting -target bin/stripefs [-budget N] [-workers N] [-every N] [-suite NAME] [-reuse] [-units] [-json FILE] INPUT...
 //
 // For several jobs, such as the directory of a night, it ends with the core-seconds of each kind of unit, the longest units and the
 // longest critical paths. Times are the processor times that the units report, which exclude most of this program's garbage collector.
@@ -31,7 +31,8 @@ var (
 	targetPath  = flag.String("target", "bin/stripefs", "the `program` that records the scripts, or has recorded the traces")
 	budget      = flag.Int64("budget", 0, "the tally budget, or 0 for the default")
 	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of units that run at once")
-	jobStride   = flag.Int("every", 1, "run only every `N`th job")
+	jobStride   = flag.Int("every", 1, "run only every `N`th job, or range of a suite")
+	suiteName   = flag.String("suite", "", "also run the suite with this `NAME`")
 	reuses      = flag.Bool("reuse", false, "keep processes between units, as check does; otherwise each unit starts its own, as on a new worker")
 	printsUnits = flag.Bool("units", false, "print a line for every unit, and not only for the critical path of a single job")
 	timeout     = flag.Duration("timeout", time.Hour, "leave a job incomplete after this time")
@@ -42,12 +43,12 @@ func main() {
 	flag.Parse()
 	listed, failures := input.ListSources(flag.Args(), 0, 1)
 	exitOnError(errors.Join(failures...))
-	var sources []input.Source
-	for chunk := range slices.Chunk(listed, *jobStride) {
-		sources = append(sources, chunk[0])
+	sources := selectEvery(listed, *jobStride)
+	if *suiteName != "" {
+		sources = append(sources, input.NewSuiteSource(*suiteName))
 	}
 	measurements := measureSources(sources)
-	if len(measurements) > 1 {
+	if len(measurements) > 1 || *suiteName != "" {
 		printSummary(measurements)
 	}
 	if *jsonPath != "" {
@@ -59,6 +60,13 @@ func main() {
 		}
 		exitOnError(os.WriteFile(*jsonPath, lines, 0o644))
 	}
+}
+
+func selectEvery[T any](values []T, stride int) (selected []T) {
+	for chunk := range slices.Chunk(values, stride) {
+		selected = append(selected, chunk[0])
+	}
+	return selected
 }
 
 func exitOnError(err error) {

@@ -49,6 +49,9 @@ func (m *measurement) runUnit(ctx context.Context, spec job.Spec, unit job.Unit,
 	result, err := m.runner.Execute(ctx, spec, unit)
 	timing.WallSeconds = time.Since(start).Seconds()
 	<-m.slots
+	if spec.Options.Suite != "" && (timing.Kind == "root" || timing.Kind == "suite-faults") {
+		result.Children = selectEvery(result.Children, *jobStride)
+	}
 	timing.Seconds, timing.ChildCount = result.Summary.Statistics.CPUSeconds, len(result.Children)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
