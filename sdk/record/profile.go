@@ -30,8 +30,8 @@ type sentRequest struct {
 	usesDisk bool
 }
 
-func (a *sentRequest) conflictsWith(b *sentRequest) bool {
-	return a.rank != b.rank && a.server == b.server && (a.usesDisk || b.usesDisk)
+func (request *sentRequest) conflictsWith(other *sentRequest) bool {
+	return request.rank != other.rank && request.server == other.server && (request.usesDisk || other.usesDisk)
 }
 
 // profile is what the choice of further executions needs to know about a recorded one.

@@ -213,7 +213,7 @@ func (c *Controller) closeBlock() (wokenRank int) {
 	accesses := c.getLastNode().Accesses
 	for rank := len(c.ranks) - 1; rank >= 0; rank-- {
 		state := &c.ranks[rank]
-		if state.sleeping != nil && hasConflict(accesses, c.renumberIncrements(state.sleeping.Accesses)) {
+		if state.sleeping != nil && hasConflict(accesses, renumberIncrements(state.sleeping.Accesses, c.counters)) {
 			state.sleeping, wokenRank = nil, rank
 		}
 		if state.wait != nil && hasConflict(accesses, state.wait.accesses) {

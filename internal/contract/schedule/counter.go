@@ -25,15 +25,15 @@ func (p *phase) numberIncrements(accesses []Access) {
 	}
 }
 
-// renumberIncrements returns a superset of the compacted accesses of a sleeping block, if that ran now. Its reads
-// tolerate fewer increments of other ranks, by the number of its own.
-func (p *phase) renumberIncrements(accesses []Access) []Access {
+// renumberIncrements returns a superset of the compacted accesses of a sleeping block, if that ran after counters
+// increments. Its reads tolerate fewer increments of other ranks, by the number of its own.
+func renumberIncrements(accesses []Access, counters map[uint64]int64) []Access {
 	renumbered := slices.Clip(accesses)
 	for _, increment := range accesses {
 		for index := 0; isIncrement(increment) && index < len(accesses); index++ {
 			switch added, count := accesses[index], increment.End-increment.Start; {
 			case added == increment:
-				added.End = p.counters[added.Location] + count
+				added.End = counters[added.Location] + count
 				renumbered = append(renumbered, added)
 			case added.Location == increment.Location:
 				added.Start -= count
@@ -53,6 +53,30 @@ func raiseThresholds(reads, omitted []Access) {
 			}
 		}
 	}
+}
+
+// delayIncrements extends each increment in accesses by the number of those in preceding.
+func delayIncrements(accesses, preceding []Access) {
+	for _, increment := range preceding {
+		for index := 0; isIncrement(increment) && index < len(accesses); index++ {
+			if delayed := &accesses[index]; delayed.Location == increment.Location && isIncrement(*delayed) {
+				delayed.End += increment.End - increment.Start
+			}
+		}
+	}
+}
+
+// countIncrements returns the number of increments of each location in o.
+func (o order) countIncrements() map[uint64]int64 {
+	counters := map[uint64]int64{}
+	for index := range o {
+		for _, access := range o[index].Accesses {
+			if isIncrement(access) {
+				counters[access.Location] = access.End
+			}
+		}
+	}
+	return counters
 }
 
 // readsCounter reports whether step reads a counter that p increments.

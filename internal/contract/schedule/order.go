@@ -182,7 +182,9 @@ func (o order) listWakers(earlier, start, later int, accesses []Access) (indexes
 	for index := earlier; index < len(o); index++ {
 		if o.happensBefore(earlier, index) {
 			raiseThresholds(accesses, o[index].Accesses)
-		} else if index > start && !isSeen[o[index].rank] && hasConflict(o[index].Accesses, accesses) {
+			continue
+		}
+		if delayIncrements(accesses, o[index].Accesses); index > start && !isSeen[o[index].rank] && hasConflict(o[index].Accesses, accesses) {
 			isSeen[o[index].rank], indexes = !o[index].isErased, append(indexes, index)
 		}
 	}

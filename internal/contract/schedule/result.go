@@ -159,14 +159,16 @@ func (p *phase) listAlternatives(transitions order, earlier, later int, cache wa
 		}
 		wakers = cache[key]
 	}
-	if racing.wait == nil || len(wakers) > 0 && wakers[0] < later {
-		sets = n.selectInitials(transitions, earlier, later)
-	}
+	isEnabled := racing.wait == nil || len(wakers) > 0 && wakers[0] < later
 	// A footprint depends on what its block reads. At n, the rank of later can therefore conflict with transitions that
-	// later commutes with. No execution shows those races while that rank is asleep or waiting.
+	// later commutes with, and the reverse. No execution shows those races while that rank is asleep or waiting.
 	if racing.sleeping != nil {
-		accesses := p.renumberIncrements(racing.sleeping.Accesses)
-		wakers = append(wakers, transitions.listWakers(earlier, earlier, later, accesses)...)
+		accesses := renumberIncrements(racing.sleeping.Accesses, transitions[:earlier].countIncrements())
+		added := transitions.listWakers(earlier, earlier, later, accesses)
+		wakers, isEnabled = append(wakers, added...), isEnabled && len(added) > 0
+	}
+	if isEnabled {
+		sets = n.selectInitials(transitions, earlier, later)
 	}
 	for _, waker := range wakers {
 		sets = append(sets, n.selectInitials(transitions, earlier, waker)...)
