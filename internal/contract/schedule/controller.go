@@ -92,6 +92,8 @@ type rankState struct {
 	hasPolled, hasSignaled bool
 }
 
+func (r rankState) isAsleep() bool { return r.sleeping != nil }
+
 func (r *rankState) countSteps() int { return r.earlierStepCount + len(r.steps) }
 
 // NewController returns the controller of an execution of task.
@@ -185,6 +187,9 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 			state.hasSignaled = true
 		case count > 0 && (c.mustSwitch || !isReady[last.Rank]):
 			firstRank, c.interruptedRanks = c.interruptedRanks[count-1], c.interruptedRanks[:count-1]
+		case !slices.ContainsFunc(last.Accesses, Access.IsChange) && slices.ContainsFunc(c.ranks, rankState.isAsleep):
+			// All ranks then reach a contended step together, and one node has all of their races.
+			firstRank = last.Rank + 1
 		}
 	}
 	rank = c.followBranch(isReady)

@@ -43,13 +43,23 @@ type Level struct {
 	OpenCount int
 }
 
-// Node is a scheduling decision with alternatives. Their tasks run in the order of Branches, because each needs the
-// footprints of the earlier ones.
+// Node is a scheduling decision with alternatives. Their tasks run in the order of Branches, because the sleep set of
+// each has the footprints of the earlier ones. See isContended for the exception.
 type Node struct {
 	Prefix Task
-	// Blocks are the explored alternatives, and Branches the others. The task of Branches[0] is open.
-	Blocks   []Block
-	Branches []Branch
+	// Blocks are the explored alternatives, and Branches the others. The first OpenCount of those have a task.
+	Blocks    []Block
+	Branches  []Branch
+	OpenCount int
+}
+
+// isContended reports whether the last alternative has conflicted with all of several earlier ones, as in an election.
+// It has emptied their sleep set at once, so the remaining ones run side by side without each other's footprints. A
+// smaller sleep set can only repeat classes.
+func (n *Node) isContended() bool {
+	last := len(n.Blocks) - 1
+	isIndependent := func(earlier Block) bool { return !hasConflict(earlier.Accesses, n.Blocks[last].Accesses) }
+	return last >= 2 && !slices.ContainsFunc(n.Blocks[:last], isIndependent)
 }
 
 // Bound states which schedules the classes so far cover.
@@ -195,11 +205,12 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 	}
 	for _, explored := range result.Explored {
 		node := s.Nodes[explored.Node]
-		node.Blocks, node.Branches = append(node.Blocks, explored.Block), node.Branches[1:]
+		node.Blocks, node.OpenCount = append(node.Blocks, explored.Block), node.OpenCount-1
+		node.Branches = slices.DeleteFunc(node.Branches, func(b Branch) bool { return b.Rank == explored.Block.Rank })
 		if explored.Node != result.Task.Node {
 			s.Levels[result.Task.getLevel()].OpenCount--
 		}
-		s.openBranch(explored.Node)
+		s.openBranches(explored.Node)
 	}
 	for index, phase := range result.Phases {
 		for _, reversal := range phase.Reversals {
@@ -255,15 +266,14 @@ func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Rev
 		return
 	}
 	added := Branch{Phase: phase, Depth: reversal.Depth, Rank: reversal.Initials[0], IsUnfair: reversal.IsUnfair}
-	if node.Branches = append(node.Branches, added); len(node.Branches) == 1 {
-		s.openBranch(key)
-	}
+	node.Branches = append(node.Branches, added)
+	s.openBranches(key)
 }
 
-// openBranch adds the task for the first unexplored alternative of a node, if there is one.
-func (s *Search) openBranch(key Hash) {
-	if node := s.Nodes[key]; len(node.Branches) > 0 {
-		task, branch := node.Prefix, node.Branches[0]
+// openBranches adds the tasks of those alternatives of a node that need no further footprint.
+func (s *Search) openBranches(key Hash) {
+	for node := s.Nodes[key]; node.OpenCount < len(node.Branches) && (node.OpenCount == 0 || node.isContended()); node.OpenCount++ {
+		task, branch := node.Prefix, node.Branches[node.OpenCount]
 		branch.Siblings = slices.Clip(node.Blocks)
 		task.Node, task.Branches = key, append(slices.Clip(task.Branches), branch)
 		s.addTask(task)
