@@ -1,7 +1,6 @@
 package stripefs
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"syscall"
@@ -83,9 +82,6 @@ func DescribeRequest(message wire.Request, reply []byte) record.Footprint {
 	var in request
 	var out response
 	var b footprintBuilder
-	if len(message.Pieces) > 0 {
-		message.Message = bytes.Join(append([][]byte{message.Message}, message.Pieces...), nil)
-	}
 	if wire.DecodeInPlace(message.Message, &in) != nil || wire.DecodeInPlace(reply, &out) != nil {
 		b.addAccess(record.WriteAccess, RootID.getVariable(existenceVariable))
 		return b.Footprint

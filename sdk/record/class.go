@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/graph"
@@ -51,6 +52,9 @@ type ClassStep struct {
 type ClassRecorder struct {
 	job      Job
 	payloads payloadPool
+	// lastClass, unless nil, is the result for lastTask.
+	lastTask  schedule.Task
+	lastClass *Class
 }
 
 // NewClassRecorder returns a recorder that calls startServers for each execution. j.DescribeRequest must be set.
@@ -76,8 +80,16 @@ func (c *ClassRecorder) runPlan(ctx context.Context, selected plan) (*recorder, 
 	return r, err
 }
 
-// RecordClass executes task. The result depends only on the job and on task.
-func (c *ClassRecorder) RecordClass(ctx context.Context, task schedule.Task) (*Class, error) {
+// RecordClass executes task. The result depends only on the job and on task, so consecutive calls with one task share it.
+func (c *ClassRecorder) RecordClass(ctx context.Context, task schedule.Task) (class *Class, err error) {
+	if c.lastClass == nil || !reflect.DeepEqual(task, c.lastTask) {
+		c.lastTask, c.lastClass = task, nil
+		c.lastClass, err = c.runTask(ctx, task)
+	}
+	return c.lastClass, err
+}
+
+func (c *ClassRecorder) runTask(ctx context.Context, task schedule.Task) (*Class, error) {
 	s := newStepper(c.job)
 	s.controller = schedule.NewController(task, c.job.RankCount)
 	r, err := c.runPlan(ctx, plan{stepper: s})

@@ -44,7 +44,7 @@ type Job struct {
 	IdleDuration time.Duration
 	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
 	Placement Placement
-	// DescribeRequest returns the footprint of a request of a rank. NewClassRecorder requires it.
+	// DescribeRequest returns the footprint of a request of a rank, which has no Pieces. NewClassRecorder requires it.
 	DescribeRequest func(request wire.Request, response []byte) Footprint
 	// RestartPlacement applies to RecordRestart.
 	RestartPlacement RestartPlacement

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -179,16 +180,21 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 		return nil, err
 	}
 	e.resumeSender = rank.resumeExecution
+	e.requests = slices.Clone(requests)
 	for index, request := range requests {
 		if err := s.beginStep(rank, true); err != nil {
 			return nil, err
 		}
-		e.pendingCount = 1
+		if len(request.Pieces) > 0 { // The server and describeRequest share one copy.
+			request.Message, request.Pieces = bytes.Join(append([][]byte{request.Message}, request.Pieces...), nil), nil
+		}
+		e.requests[index], e.pendingCount = request, 1
 		r.deliverRequests(e, index, index+1)
 		if err := rank.suspendExecution(); err != nil {
 			return nil, err
 		}
 		footprint := s.describeRequest(request, e.responses[index])
+		e.requests[index].Message = nil
 		if s.ranks[rank.index].discardsContent {
 			footprint.Accesses = slices.DeleteFunc(footprint.Accesses, func(access Access) bool {
 				return access.IsContent && access.Mode == ReadAccess

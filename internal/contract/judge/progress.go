@@ -48,6 +48,8 @@ type Item struct {
 	HasPairItems bool
 	// Latent, unless nil, makes the item only explain the failures of that assertion.
 	Latent *confirm.Assertion
+	// Outcome, unless nil, was evaluated in advance, while the recording of the class was at hand.
+	Outcome *Outcome
 }
 
 // Execution identifies an execution that the job retains.
@@ -110,6 +112,17 @@ type Outcome struct {
 	RecordingWork, EvaluationWork explore.Work
 }
 
+// getWork includes that of the items which were evaluated in advance.
+func (o Outcome) getWork() explore.Work {
+	work := o.RecordingWork + o.EvaluationWork
+	for _, item := range o.Items {
+		if item.Outcome != nil {
+			work += item.Outcome.getWork()
+		}
+	}
+	return work
+}
+
 // OpenItem is an Item with Outcome.OpenFailures at a version of the knowledge.
 type OpenItem struct {
 	Item     Item
@@ -140,13 +153,20 @@ type Progress struct {
 	Work                                   explore.Work
 }
 
+func (p *Progress) isOutdated(outcome Outcome) bool {
+	return outcome.Knowledge != nil && outcome.BaseVersion != p.Knowledge.getVersion()
+}
+
 // addOutcome removes the first item of the queue, unless outcome is outdated.
 func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	item := p.Queue[0]
-	if outcome.Knowledge != nil && outcome.BaseVersion != p.Knowledge.getVersion() {
+	if p.isOutdated(outcome) {
 		return false
 	}
-	p.Queue, p.ItemCount, p.Work = p.Queue[1:], p.ItemCount+1, p.Work+outcome.RecordingWork
+	if p.Queue, p.Work = p.Queue[1:], p.Work+outcome.RecordingWork; item.Outcome == nil {
+		p.ItemCount++
+	}
+	item.Outcome = nil
 	if p.IsSearchAborted = p.IsSearchAborted || outcome.IsUnrecorded; !item.IsKnownClass && !outcome.IsUnrecorded {
 		if !p.Search.AddResult(outcome.Class) {
 			return true
@@ -194,6 +214,8 @@ func (p *Progress) refillQueue(runBudget int64) {
 		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
 	if hasVerdict && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
 		p.Search.BeginSampling()
+	} else if p.Search.IsDeepening && p.Work/searchWorkPerRun > runBudget {
+		p.Search.Lead = 0 // Only one preemption is still required, so the unbounded search gets no further turn.
 	}
 	if p.Work/requiredWorkPerRun > runBudget {
 		return
