@@ -30,6 +30,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [A sound contract graph](contract-graph.md)
 - [Selecting executions with a relaxed graph](relaxed-graph.md)
 - [Second crashes are variables](symbolic-second-crashes.md)
+- [The cost of contract graphs and of pairs](pair-cost.md)
 - [Second crashes of a script's restart, and masked findings](second-crash-classes.md)
 - [Confirming the failures of the contract graph](confirmation.md)
 - [Latent findings](latent-findings.md)

@@ -68,7 +68,7 @@ func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error)
 	e.Class, e.RecordingWork = class.Result, MeasureRecording(class.Trace)
 	if item.IsKnownClass || !s.Progress.Search.HasClass(class.Result) {
 		s.declareExecution(class.Trace)
-		e.verifyGuarantees()
+		e.item.HasFirstExecution = item.HasFirstExecution || s.Progress.ItemCount == 0 && !item.IsKnownClass && len(class.Edges) == 0
 		err = e.evaluateClass()
 	}
 	return e.Outcome, err
@@ -84,7 +84,7 @@ func (e *evaluation) evaluateClass() error {
 		RunBudget: e.selector.getRunBudget(), Part: e.item.Part, Ranks: e.item.Ranks,
 		WorkBudget: explore.DefaultWorkBudget + partFactor*e.RecordingWork,
 	}
-	e.class.Trace.System.Guarantees = e.item.getGraphGuarantees()
+	e.class.Trace.System.Guarantees = e.getGuarantees(e.item.UsesGuarantees)
 	if e.item.IsSecondCrash {
 		return e.evaluateSecondCrashes(options)
 	}

@@ -21,25 +21,35 @@ import (
 // Each remaining run grants bareWorkPerRun, by default about 8 seconds in all.
 const bareBudgetDivisor, bareWorkPerRun = 8, 2_000_000
 
-// getGraphGuarantees returns those of the contract graph of i. The bare contract keeps the ones that bound the contents
-// of a file, without which a shared file takes ten times as long.
-func (i Item) getGraphGuarantees() trace.Guarantees {
-	if !i.UsesGuarantees {
-		i.Guarantees.OrdersDirectory, i.Guarantees.SyncsVisibleCalls, i.Guarantees.SyncedRenames = false, false, trace.NoRenames
-	}
-	return i.Guarantees
+// selectBareGuarantees returns those of the bare contract. It keeps the ones that bound the contents of a file, without
+// which a shared file takes ten times as long.
+func selectBareGuarantees(declared trace.Guarantees) trace.Guarantees {
+	declared.OrdersDirectory, declared.SyncsVisibleCalls, declared.SyncedRenames = false, false, trace.NoRenames
+	return declared
 }
 
-// verifyGuarantees sets Item.Guarantees in the first item of a class, from which the others inherit them.
-func (e *evaluation) verifyGuarantees() {
-	if e.item.IsKnownClass {
-		return
+// verifyGuarantees returns those of kept that the execution of the class keeps too.
+func (e *evaluation) verifyGuarantees(kept trace.Guarantees) *trace.Guarantees {
+	// If no calls conflict, the only class has the first execution too, which is verified.
+	if e.hasSeveralRanks() && !e.item.HasFirstExecution {
+		kept = e.selector.oracle.VerifyGuarantees(e.class.Trace, kept)
 	}
-	// If no calls conflict, the class has the first execution too, which is verified.
-	hasFirstExecution := e.selector.Progress.ItemCount == 0 && len(e.class.Edges) == 0
-	if e.item.Guarantees = e.selector.Progress.Guarantees; e.hasSeveralRanks() && !hasFirstExecution {
-		e.item.Guarantees = e.selector.oracle.VerifyGuarantees(e.class.Trace, e.item.Guarantees)
+	return &kept
+}
+
+// getGuarantees returns those of the item's contract graph if it usesGuarantees, or else of its bare one. Each set is
+// verified at its first use, and further items inherit it.
+func (e *evaluation) getGuarantees(usesGuarantees bool) trace.Guarantees {
+	switch {
+	case usesGuarantees && e.item.Guarantees == nil:
+		e.item.Guarantees = e.verifyGuarantees(e.selector.getFirstGuarantees())
+	case !usesGuarantees && e.item.BareGuarantees == nil:
+		e.item.BareGuarantees = e.verifyGuarantees(e.selector.Progress.BareGuarantees)
 	}
+	if usesGuarantees {
+		return *e.item.Guarantees
+	}
+	return *e.item.BareGuarantees
 }
 
 // needsGuarantees reports whether the item is on the bare contract, and does not pass there with leaves. It then adds
@@ -61,10 +71,10 @@ func (e *evaluation) needsGuarantees(table *guard.Table, leaves []explore.Leaf) 
 
 // evaluateWithGuarantees repeats the item. A part belongs to one graph, so it leaves that to an item for the whole.
 func (e *evaluation) evaluateWithGuarantees() error {
-	if e.item.UsesGuarantees = true; e.item.Part == nil {
+	if e.item.UsesGuarantees = true; e.item.Part == nil && e.item.Cases == nil {
 		return e.evaluateClass()
 	}
-	e.item.Part, e.item.HasPairItems = nil, true
+	e.item.Part, e.item.Cases, e.item.HasPairItems = nil, nil, true
 	e.Items = append(e.Items, e.item)
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -33,17 +34,24 @@ type Item struct {
 	// IsSecondCrash selects the pairs of crashes, for Ranks or else for all ranks.
 	IsSecondCrash bool
 	Ranks         []int
+	// Cases, unless nil, selects a part of those pairs.
+	Cases *secondcrash.CaseSet
 	// PassingCrashes is the domain of secondcrash.EvaluateContract.
 	PassingCrashes guard.Exported
 	// HasFinding means that a first crash is known to fail on real servers.
 	HasFinding bool
 	// FailingAssertions, unless nil, are those that an earlier item has found for Ranks. This one confirms them.
 	FailingAssertions []confirm.Assertion
+	// ExpectedWork is 0 for an item that should cost as much as the earlier ones.
+	ExpectedWork explore.Work
 	// Part is that of explore.Options.
 	Part *explore.Part
-	// UsesGuarantees is false on the bare contract. Guarantees are those that the execution of the class keeps.
+	// UsesGuarantees is false on the bare contract.
 	UsesGuarantees bool
-	Guarantees     trace.Guarantees
+	// HasFirstExecution means that the class is known to include that.
+	HasFirstExecution bool
+	// Guarantees and BareGuarantees are nil, or those that the execution of the class keeps.
+	Guarantees, BareGuarantees *trace.Guarantees
 	// HasPairItems means that other items of the class already have its pairs of crashes.
 	HasPairItems bool
 	// Latent, unless nil, makes the item only explain the failures of that assertion.
@@ -132,13 +140,13 @@ type OpenItem struct {
 
 // Progress is the state of the loop. Its encoding passes between the work units of one job.
 type Progress struct {
-	// Guarantees are the declared ones that the first execution keeps.
-	Guarantees trace.Guarantees
-	Search     *schedule.Search
-	Queue      []Item
-	Knowledge  Knowledge
-	OpenItems  []OpenItem
-	Limits     []string
+	// BareGuarantees are those of the bare contract that the first execution keeps.
+	BareGuarantees trace.Guarantees
+	Search         *schedule.Search
+	Queue          []Item
+	Knowledge      Knowledge
+	OpenItems      []OpenItem
+	Limits         []string
 	// LatentItems and HasLatentLimit are those of the outcomes.
 	LatentItems    []Item
 	HasLatentLimit bool
@@ -184,7 +192,7 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	}
 	for _, added := range outcome.Items {
 		// Several parts or groups of ranks can ask for one evaluation that replaces them all.
-		if item.Ranks == nil && item.Part == nil || added.Part != nil ||
+		if item.Ranks == nil && item.Part == nil && item.Cases == nil || added.Part != nil ||
 			!slices.ContainsFunc(p.Queue, func(queued Item) bool { return reflect.DeepEqual(queued, added) }) {
 			p.Queue = append(p.Queue, added)
 		}

@@ -12,34 +12,47 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
+// pairWorkFactor is the typical work of the pairs of crashes, relative to that of the first crashes.
+const pairWorkFactor = 8
+
 func isRestart(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites }
 
 // addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
 func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.Suspect) {
+	groups := secondcrash.ListRankGroups(e.class.Trace)
+	if len(groups) > 1 { // Each group that needs the guarantees would verify them.
+		e.getGuarantees(true)
+	}
 	item, failing := e.item, []guard.Guard(nil)
 	item.IsKnownClass, item.IsSecondCrash = true, true
+	if len(groups) > 1 {
+		item.ExpectedWork = pairWorkFactor * e.EvaluationWork / explore.Work(len(groups))
+	}
 	for _, suspect := range suspects {
 		failing = append(failing, suspect.Guards...)
 	}
 	item.PassingCrashes = table.Export([]guard.Guard{table.Or(failing...).Not()})
-	for _, item.Ranks = range secondcrash.ListRankGroups(e.class.Trace) {
+	for _, item.Ranks = range groups {
 		e.Items = append(e.Items, item)
 	}
 }
 
 func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	options.WorkLimit = secondcrash.GetWorkLimit(options.RunBudget, e.item.HasFinding)
+	if e.item.Latent != nil || e.item.FailingAssertions != nil {
+		options.WorkBudget = 0
+	}
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
-	}, e.item.PassingCrashes, options)
+	}, e.item.PassingCrashes, e.item.Cases, options)
 	switch {
 	case err != nil:
 		e.addLimit(task.LimitError{Reason: err.Error()})
 		return nil
 	case pairs.HasDependentRanks:
 		e.Items = []Item{e.item}
-		e.Items[0].Ranks = nil
+		e.Items[0].Ranks, e.Items[0].Cases = nil, nil
 		return nil
 	case e.item.Latent != nil:
 		e.explainLatentPairs(pairs)
@@ -48,13 +61,18 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		return e.evaluateWithGuarantees()
 	}
 	suspects := e.addResult(pairs.Graph, pairs.Result)
+	for _, deferred := range pairs.DeferredCases {
+		part := e.item
+		part.Ranks, part.Cases, part.ExpectedWork = deferred.Ranks, &deferred, options.WorkBudget
+		e.Items = append(e.Items, part)
+	}
 	confirmation := e.item
 	for index := range suspects {
 		suspects[index].IsSecondCrash, suspects[index].Pairs = true, pairs
 		confirmation.FailingAssertions = append(confirmation.FailingAssertions, suspects[index].Assertion)
 	}
 	// Groups run side by side and usually fail alike. Each would reproduce what the first one shows for all.
-	if e.item.Ranks != nil && e.item.FailingAssertions == nil && len(suspects) > 0 {
+	if (e.item.Ranks != nil || e.item.Cases != nil) && e.item.FailingAssertions == nil && len(suspects) > 0 {
 		e.Items = append(e.Items, confirmation)
 		return nil
 	}

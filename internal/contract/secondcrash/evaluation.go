@@ -34,14 +34,16 @@ type Evaluation struct {
 	explore.Result
 	// HasDependentRanks voids the evaluations of all groups of ranks. One for all ranks has to replace them.
 	HasDependentRanks bool
+	// DeferredCases are left to other evaluations.
+	DeferredCases []CaseSet
 
 	// crash has the changes and the losses of all explorations.
 	crash *crash
 	// recovery has run the phases before restart.
-	recovery     *explore.Prefix
-	runBudget    int64
-	workLimit    explore.Work
-	solverBudget int
+	recovery              *explore.Prefix
+	runBudget             int64
+	workBudget, workLimit explore.Work
+	solverBudget          int
 	// exploredStepCount is the solver steps of Table that Work includes.
 	exploredStepCount int64
 	// passing is the first crashes that are not known to fail alone.
@@ -68,13 +70,14 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 // EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
 // it may change, and buildPhases for the phases that read it.
 // It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
-// Of options, only RunBudget, WorkLimit and Ranks apply.
+// cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget,
+// WorkLimit and Ranks apply.
 func EvaluateContract(
 	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase,
-	domain guard.Exported, options explore.Options,
+	domain guard.Exported, cases *CaseSet, options explore.Options,
 ) (*Evaluation, error) {
 	var g *graph.Graph
-	e, err := evaluatePairs(recorded, domain, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+	e, err := evaluatePairs(recorded, domain, cases, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
 		var err error
 		if g, err = newGraph(); err != nil {
 			return nil, variables{}, task.Program{}, err
@@ -96,7 +99,7 @@ func EvaluateContract(
 func EvaluateExecution(
 	recorded *persistence.Graph, program task.Program, domain guard.Exported, options explore.Options,
 ) (*Evaluation, error) {
-	return evaluatePairs(recorded.Trace, domain, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+	return evaluatePairs(recorded.Trace, domain, nil, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
 		extended, added, err := appendVariables(recorded, counts)
 		if err != nil {
 			return nil, added, program, err
@@ -134,7 +137,7 @@ func (e *Evaluation) addResult(result explore.Result, domain guard.Guard) {
 }
 
 func evaluatePairs(
-	recorded *trace.Trace, domain guard.Exported, options explore.Options,
+	recorded *trace.Trace, domain guard.Exported, cases *CaseSet, options explore.Options,
 	prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
 ) (*Evaluation, error) {
 	h, counts, earlierWork := newHistory(recorded), estimateCounts(recorded), explore.Work(0)
@@ -149,13 +152,14 @@ func evaluatePairs(
 			return nil, err
 		}
 		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}}
+		e.workBudget = options.WorkBudget
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
 		e.workLimit, e.solverBudget = cmp.Or(options.WorkLimit, GetWorkLimit(e.runBudget, false)), int(min(e.runBudget, 1<<30))*solverStepsPerRun
 		whole := e.newScope(append([]int(nil), options.Ranks...), table.And(roots...), variableCounts{})
 		if err := e.exploreRecovery(program, whole.condition); err != nil {
 			return nil, err
 		}
-		used, err := e.exploreScope(whole)
+		used, err := e.exploreCaseSet(whole, cases)
 		if err != nil {
 			return nil, err
 		}

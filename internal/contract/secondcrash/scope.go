@@ -85,14 +85,8 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 			used, err = e.exploreScope(e.newScope(s.ranks[index:index+1], s.condition, used))
 		}
 	case c.cases != nil:
-		for index := 0; index < len(c.cases) && mayContinue(); index++ {
-			var needed variableCounts
-			selected := guard.Guard(c.cases[index])
-			needed, err = e.exploreScope(scope{
-				ranks: s.ranks, condition: e.Table.And(s.condition, selected), assumption: e.Table.And(s.assumption, selected),
-				isCase: true, window: e.Table.BuildWindow(selected), reserved: s.reserved,
-			})
-			used = variableCounts{max(used.steps, needed.steps), max(used.losses, needed.losses)}
+		if mayContinue() {
+			used, err = e.exploreCases(s, c.cases)
 		}
 	default:
 		for _, change := range c.changes {

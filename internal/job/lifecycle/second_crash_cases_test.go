@@ -49,3 +49,11 @@ func TestCasesOfRestartIncludeEveryRealOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondCrashesIncludeTheBytesThatReturnAfterATruncateOnBtrfs(t *testing.T) {
+	t.Parallel()
+	const seed, restart = 7310024, `io.write(io.create("/a"), 0, "m" * 300)` // The seed selects btrfs storage, and the declared guarantees.
+	if _, pairCount := compareOutcomes(t, fmt.Sprintf(outcomeSource, "    pass", "    "+restart), seed); pairCount == 0 {
+		t.Errorf("the script has more than %d pairs of crashes, expected an enumeration", *pairLimit)
+	}
+}

@@ -223,14 +223,10 @@ func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pa
 	if pairCount == 0 {
 		return 0, 0
 	}
-	buildPhases := func(contract *graph.Graph) []task.Phase {
-		phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem())
-		return phases
-	}
 	newGraph := func() (*graph.Graph, error) { return graph.Build(recorded, nil) }
 	for name, evaluation := range map[string]*secondcrash.Evaluation{
 		"execution":      testutil.RequireValue(secondcrash.EvaluateExecution(g, program, guard.Exported{}, explore.Options{}))(t),
-		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, newGraph, buildPhases, guard.Exported{}, explore.Options{}))(t),
+		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, newGraph, buildContractPhases, guard.Exported{}, nil, explore.Options{}))(t),
 	} {
 		missed := maps.Clone(expected)
 		for _, leaf := range evaluation.Leaves {
@@ -269,11 +265,27 @@ func TestSecondCrashesIncludeEveryRealOutcome(t *testing.T) {
 	}
 }
 
-func TestSecondCrashesIncludeTheBytesThatReturnAfterATruncateOnBtrfs(t *testing.T) {
+func TestDeferredCasesHaveTheFailureAtEachPosition(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{7310024, 7311243, 7314709} {
-		for random, pairCount := rand.New(rand.NewPCG(seed, 3)), 0; pairCount == 0; {
-			_, pairCount = compareOutcomes(t, drawOutcomeScript(random), seed)
+	for position := range 10 {
+		g, _ := recordScript(t, fmt.Sprintf(scannedLogSource, position%2, position))
+		newGraph := func() (*graph.Graph, error) { return graph.Build(g.Trace, nil) }
+		pending, evaluationCount, failingCount := []*secondcrash.CaseSet{nil}, 0, 0
+		for ; len(pending) > 0; pending, evaluationCount = pending[1:], evaluationCount+1 {
+			options := explore.Options{Ranks: []int{position % 2}, WorkBudget: 1}
+			evaluation := testutil.RequireValue(secondcrash.EvaluateContract(g.Trace, newGraph, buildContractPhases, guard.Exported{}, pending[0], options))(t)
+			for _, deferred := range evaluation.DeferredCases {
+				pending = append(pending, &deferred)
+			}
+			failingCount += min(1, len(evaluation.Leaves))
+		}
+		if evaluationCount < 9 || (failingCount > 0) != (position <= 8) {
+			t.Errorf("position %d of 8: %d of %d evaluations fail", position, failingCount, evaluationCount)
 		}
 	}
+}
+
+func buildContractPhases(contract *graph.Graph) []task.Phase {
+	phases, _ := oracle.BuildClientPhases(trace.Indexed{Trace: contract.Trace, Order: contract.Order}, contract.OpenFileSystem())
+	return phases
 }

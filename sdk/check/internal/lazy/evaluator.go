@@ -91,6 +91,9 @@ type Program struct {
 	// frozenValues maps the stock containers of the globals to their imported forms.
 	frozenValues map[value]value
 	registries   [checksum.AlgorithmCount]*checksum.Registry
+	// joinedTexts memoizes joinParts, which has returned joinedLength new bytes.
+	joinedTexts  map[joinKey]joinedText
+	joinedLength int
 	// registeredBytes is the total length of the preimages that the checksum methods have added.
 	registeredBytes int
 	formats         sumformat.Cache
@@ -105,7 +108,7 @@ func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 	p := &Program{
 		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
 		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, isFieldFormat: map[string]bool{},
-		matchesOverlongField: map[storedSum]bool{}, slicedInvariants: map[syntax.Stmt][]int{},
+		matchesOverlongField: map[storedSum]bool{}, slicedInvariants: map[syntax.Stmt][]int{}, joinedTexts: map[joinKey]joinedText{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
 		p.registries[algorithm] = checksum.NewRegistry(algorithm)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 )
@@ -260,7 +261,37 @@ func (e *evaluator) simplifyText(t *text) value {
 		parts = append(parts, current.variants[0])
 	}
 	e.chargeWork(int(t.length.maximum / bytesPerWork))
-	return newString(strings.Join(parts, ""), t.isBytes)
+	return newString(e.joinParts(parts), t.isBytes)
+}
+
+// joinedLengthLimit bounds the total length of Program.joinedTexts.
+const joinedLengthLimit = 64 << 20
+
+// joinKey selects a join of parts that are likely to be equal. The outer ones are often copies.
+type joinKey struct {
+	middle *byte
+	length int
+}
+
+type joinedText struct {
+	parts   []string
+	content string
+}
+
+// joinParts concatenates parts. Each case of a restart reads the same synced records again, and shares their copies.
+func (p *Program) joinParts(parts []string) string {
+	if len(parts) < 2 {
+		return strings.Join(parts, "")
+	}
+	key := joinKey{unsafe.StringData(parts[len(parts)/2]), len(parts)}
+	joined := p.joinedTexts[key]
+	if !slices.Equal(joined.parts, parts) {
+		joined = joinedText{parts, strings.Join(parts, "")}
+		if p.joinedLength += len(joined.content); p.joinedLength <= joinedLengthLimit {
+			p.joinedTexts[key] = joined
+		}
+	}
+	return joined.content
 }
 
 // hasFewContents reports whether t is cheaper to enumerate than to use lazily.
