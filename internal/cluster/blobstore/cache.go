@@ -3,6 +3,7 @@ package blobstore
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
@@ -58,7 +60,9 @@ type cacheEntry struct {
 	// encoded has the blob as it was received, unless it is smaller than minimumSharedBytes.
 	encoded *relay
 	// info describes the content file as it was written. It is nil until then.
-	info      fs.FileInfo
+	info fs.FileInfo
+	// checksum is that of the verified content.
+	checksum  xxh3.Uint128
 	byteCount int64
 	userCount int
 	usedAt    time.Time
@@ -108,12 +112,12 @@ func (c *Cache) getPath(hash digest.Hash) string {
 // Acquire returns a verified, read-only, executable file that holds the blob until release is called.
 func (c *Cache) Acquire(ctx context.Context, hash digest.Hash) (path string, release func(), err error) {
 	// Other callers and other workers may wait for the download, so it outlives ctx.
-	return c.acquireFile(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+	return c.acquireFile(ctx, hash, func(entry *cacheEntry) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, entry) })
 }
 
 // PrefetchBlob downloads a blob unless it is cached. A later Acquire verifies it, or reports the failure.
 func (c *Cache) PrefetchBlob(ctx context.Context, hash digest.Hash) {
-	entry, err := c.acquireEntry(ctx, hash, func(encoded *relay) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, encoded) })
+	entry, err := c.acquireEntry(ctx, hash, func(entry *cacheEntry) error { return c.downloadBlob(context.WithoutCancel(ctx), hash, entry) })
 	if err == nil {
 		c.releaseEntry(entry)
 	}
@@ -121,7 +125,8 @@ func (c *Cache) PrefetchBlob(ctx context.Context, hash digest.Hash) {
 
 // AcquireContent is Acquire for a blob whose content the caller has.
 func (c *Cache) AcquireContent(ctx context.Context, hash digest.Hash, data []byte) (path string, release func(), err error) {
-	return c.acquireFile(ctx, hash, func(*relay) error {
+	return c.acquireFile(ctx, hash, func(entry *cacheEntry) error {
+		entry.checksum = xxh3.Hash128(data)
 		return c.writeContent(hash, func(content *os.File) error {
 			_, err := content.Write(data)
 			return err
@@ -142,7 +147,7 @@ func (c *Cache) writeContent(hash digest.Hash, write func(*os.File) error) error
 	return err
 }
 
-func (c *Cache) acquireFile(ctx context.Context, hash digest.Hash, load func(*relay) error) (path string, release func(), err error) {
+func (c *Cache) acquireFile(ctx context.Context, hash digest.Hash, load func(*cacheEntry) error) (path string, release func(), err error) {
 	for {
 		entry, err := c.acquireEntry(ctx, hash, load)
 		if err != nil {
@@ -193,7 +198,7 @@ func (c *Cache) ListLargeBlobs() map[digest.Hash]int64 {
 }
 
 // acquireEntry waits for the entry of hash, which it creates with load if there is none.
-func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*relay) error) (*cacheEntry, error) {
+func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*cacheEntry) error) (*cacheEntry, error) {
 	c.mutex.Lock()
 	entry := c.entries[hash]
 	if entry == nil {
@@ -201,7 +206,7 @@ func (c *Cache) acquireEntry(ctx context.Context, hash digest.Hash, load func(*r
 		id := sourceID{c.config.Incarnation, c.downloadCount, c.config.PeerAddress}
 		entry = &cacheEntry{loaded: make(chan struct{}), encoded: newRelay(id, c.getPath(hash)+encodedSuffix)}
 		c.entries[hash] = entry
-		go func() { c.finishLoading(hash, entry, load(entry.encoded)) }()
+		go func() { c.finishLoading(hash, entry, load(entry)) }()
 	}
 	entry.userCount++
 	c.mutex.Unlock()
@@ -236,18 +241,19 @@ func (c *Cache) finishLoading(hash digest.Hash, entry *cacheEntry, err error) {
 }
 
 // verifyEntry reports whether the entry's file is intact, and removes the entry if not. It always reads the file, because
-// a faulty disk changes neither its size nor its time.
+// a faulty disk changes neither its size nor its time. Against such damage a checksum suffices, at a third of the cost of the hash.
 func (c *Cache) verifyEntry(hash digest.Hash, entry *cacheEntry) bool {
-	actual, err := digest.HashFile(c.getPath(hash))
+	isIntact := false
+	if file, size, err := openWithSize(c.getPath(hash)); err == nil {
+		defer file.Close()
+		viewContent(io.NewSectionReader(file, 0, size), func(content []byte) { isIntact = xxh3.Hash128(content) == entry.checksum })
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil && actual == hash {
-		return true
-	}
-	if c.entries[hash] == entry {
+	if !isIntact && c.entries[hash] == entry {
 		c.removeLocked(hash)
 	}
-	return false
+	return isIntact
 }
 
 func (c *Cache) releaseEntry(entry *cacheEntry) {

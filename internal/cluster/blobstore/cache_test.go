@@ -181,7 +181,7 @@ func TestCacheEvictsOnlyUnusedBlobs(t *testing.T) {
 func TestFullDiskEmptiesTheCache(t *testing.T) {
 	cache, _ := startCluster(t, 1).startCache(1 << 30)
 	hash := testutil.RequireValue(cache.Put(t.Context(), []byte("unused")))(t)
-	if err := cache.writeFiles(digest.Hash{1}, nil, iotest.ErrReader(syscall.ENOSPC),
+	if err := cache.writeFiles(digest.Hash{1}, new(cacheEntry), false, iotest.ErrReader(syscall.ENOSPC),
 		cache.metrics.storageBytes); !isDiskFull(err) ||
 		cache.ListBlobs()[hash] {
 		t.Errorf("error is %v, and the cache has %v", err, cache.ListBlobs())

@@ -70,13 +70,14 @@ func createPatch(basePath string, bases []digest.Hash, content *io.SectionReader
 	return patch
 }
 
-// viewContent calls use with the bytes of content, unless they cannot be read. It maps a file, because a copy would take
-// longer than a patch. If the file shrinks meanwhile, use is aborted.
+// viewContent calls use with the bytes of content, unless they cannot be read. It maps a large file, because a copy would take
+// longer than use. If the file shrinks meanwhile, use is aborted.
 func viewContent(content *io.SectionReader, use func([]byte)) {
 	source, offset, size := content.Outer()
 	file, isFile := source.(*os.File)
-	if !isFile {
-		if data, err := io.ReadAll(io.NewSectionReader(content, 0, size)); err == nil {
+	if !isFile || size <= maximumInlineBytes {
+		data := make([]byte, size)
+		if _, err := io.ReadFull(io.NewSectionReader(content, 0, size), data); err == nil {
 			use(data)
 		}
 		return

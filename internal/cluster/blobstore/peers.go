@@ -10,23 +10,24 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 )
 
 // downloadBlob fetches a blob from the workers that the tracker names, or else from a storage node.
-func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *relay) error {
+func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, entry *cacheEntry) error {
 	var sources []string
 	receiveFromStorage := func(header http.Header, body io.Reader) error {
 		if sources = strings.Fields(header.Get(sourcesHeader)); len(sources) > 0 {
 			return nil
 		}
 		if size, err := strconv.Atoi(header.Get("Content-Length")); err == nil && size < minimumSharedBytes {
-			return c.writeFiles(hash, nil, body, c.metrics.storageBytes)
+			return c.writeFiles(hash, entry, false, body, c.metrics.storageBytes)
 		}
-		return c.writeFiles(hash, encoded, body, c.metrics.storageBytes)
+		return c.writeFiles(hash, entry, true, body, c.metrics.storageBytes)
 	}
-	if err := c.client.downloadOrRedirect(ctx, hash, encoded.id.String(), receiveFromStorage); err != nil || len(sources) == 0 {
+	if err := c.client.downloadOrRedirect(ctx, hash, entry.encoded.id.String(), receiveFromStorage); err != nil || len(sources) == 0 {
 		return err
 	}
 	for _, source := range sources {
@@ -37,7 +38,7 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 		request := exchange{method: http.MethodGet, address: id.address, source: source, path: getBlobPath(hash), timeout: responseTimeout,
 			requiresMinimumRate: true,
 			receive: func(_ http.Header, body io.Reader) error {
-				return c.writeFiles(hash, encoded, body, c.metrics.peerBytes)
+				return c.writeFiles(hash, entry, true, body, c.metrics.peerBytes)
 			}}
 		if request.runExchange(ctx, c.peerClient) == nil {
 			return nil
@@ -47,18 +48,19 @@ func (c *Cache) downloadBlob(ctx context.Context, hash digest.Hash, encoded *rel
 	return c.client.downloadOrRedirect(ctx, hash, "", receiveFromStorage)
 }
 
-// writeFiles stores the blob in body for units and, unless encoded is nil, for other workers.
-func (c *Cache) writeFiles(hash digest.Hash, encoded *relay, body io.Reader, receivedBytes prometheus.Counter) (err error) {
-	received := &boundedReader{reader: body}
+// writeFiles stores the blob in body for units and, if isRelayed, for other workers.
+func (c *Cache) writeFiles(hash digest.Hash, entry *cacheEntry, isRelayed bool, body io.Reader, receivedBytes prometheus.Counter) error {
+	received, hasher := &boundedReader{reader: body}, xxh3.New()
 	decode := func(content io.Writer, source io.Reader) error {
-		return decodeBlob(content, source, hash, c.client.getBase)
+		return decodeBlob(io.MultiWriter(hasher, content), source, hash, c.client.getBase)
 	}
-	err = c.writeContent(hash, func(content *os.File) error {
-		if encoded == nil {
+	err := c.writeContent(hash, func(content *os.File) error {
+		if !isRelayed {
 			return decode(content, received)
 		}
-		return encoded.recordStream(content, received, decode)
+		return entry.encoded.recordStream(content, received, decode)
 	})
+	entry.checksum = hasher.Sum128()
 	receivedBytes.Add(float64(received.byteCount))
 	return err
 }

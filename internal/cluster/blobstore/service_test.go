@@ -31,6 +31,11 @@ func (c *testCluster) uploadToAllOwners(content []byte) digest.Hash {
 	hash := testutil.RequireValue(c.newClient().UploadBytes(c.t.Context(), content))(c.t)
 	ownerCount := len(c.nodes[0].client.getOwners(rendezvous.RankNodes(hash, c.nodes[0].getNodes())))
 	for deadline := time.Now().Add(time.Minute); c.countCopies(hash) < ownerCount; time.Sleep(time.Millisecond) {
+		for _, node := range c.nodes { // A large copy that has not begun at the acknowledgement is left to the repair.
+			if len(content) >= credentials.MinimumBulkBytes && ownerCount == len(c.nodes) && !node.store.hasCopy(hash) {
+				_ = node.fetchCopy(c.t.Context(), hash)
+			}
+		}
 		if time.Now().After(deadline) {
 			c.t.Fatalf("the blob has %d copies, expected %d", c.countCopies(hash), ownerCount)
 		}
