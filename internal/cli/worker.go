@@ -20,6 +20,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
@@ -139,6 +140,7 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	// Workers that share a machine must not each collect garbage on all its cores. The extra thread
 	// keeps heartbeats and shared table requests from waiting behind the units.
 	runtime.GOMAXPROCS(config.SlotCount + 1)
+	process.SetOwnTimerSlack()
 	return wrapServiceError(worker.Run(command.Context(), config))
 }
 

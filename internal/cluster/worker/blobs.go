@@ -124,7 +124,7 @@ func (w *worker) prefetchInputs(ctx context.Context, grant api.Grant) {
 // prefetchBuild lets the page cache take memory from the reserve, as it does during a unit.
 func (w *worker) prefetchBuild(ctx context.Context, hash digest.Hash) {
 	w.reserve.addUnits(1)
-	defer w.reserve.addUnits(-1)
+	defer w.reserve.endUnit()
 	w.prefetchBlob(ctx, hash)
 }
 

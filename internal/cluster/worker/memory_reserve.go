@@ -15,6 +15,8 @@ const (
 	// reserveHeadroomBytes exceeds what a unit can touch in reservePollInterval.
 	reserveHeadroomBytes = 96 << 20
 	reservePollInterval  = 10 * time.Millisecond
+	// refillDelay is shorter than the time for which a hypervisor keeps free pages.
+	refillDelay = 500 * time.Millisecond
 )
 
 // memoryReserve keeps pages resident between units, and returns them to the kernel just ahead of the units' demand. A
@@ -73,6 +75,9 @@ func (r *memoryReserve) addUnits(count int) {
 	default:
 	}
 }
+
+// endUnit delays the refill, which would otherwise take the core from the commit, and be undone by the next unit.
+func (r *memoryReserve) endUnit() { time.AfterFunc(refillDelay, func() { r.addUnits(-1) }) }
 
 // releaseBytes requires r.mutex.
 func (r *memoryReserve) releaseBytes(byteCount int) {

@@ -97,7 +97,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	if w.stopping.Err() != nil && (err != nil || result.Error != "" || result.HasRetryableError()) {
 		err = errObsolete
 	}
-	w.reserve.addUnits(-1)
+	w.reserve.endUnit()
 	w.metrics.busySlots.Dec()
 	w.slots.Release(1)
 	duration := time.Since(startedAt)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -86,6 +87,11 @@ func startProcess(start func(stdin, stdout, stderr *os.File) (controller, error)
 		p.stderrStart <- text
 	}()
 	return p, nil
+}
+
+// SetOwnTimerSlack gives this process timerSlack. It fails in a build with cgo, which only costs time.
+func SetOwnTimerSlack() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
 // runWithTimerSlack calls start with timerSlack, which a process inherits from the thread that creates it.
