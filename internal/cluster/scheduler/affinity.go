@@ -17,6 +17,8 @@ const (
 	// A share without a lease waits up to holderTimeout for a worker with its target, if at least minimumHolderCount have it.
 	minimumHolderCount = 8
 	holderTimeout      = 100 * time.Millisecond
+	// lastTargetAffinity is the result of getAffinity for a worker that has only run another job of the target.
+	lastTargetAffinity = 6
 	// targetLifetime is how long a worker is kept for its last target when another is announced.
 	targetLifetime = 5 * time.Second
 	// One of these many workers fetches an uploaded build, and one of workersPerJobPrefetch that of each new job.
@@ -55,8 +57,11 @@ func (s *Scheduler) findIdleHolder(active *activeJob) (best *worker) {
 		return nil
 	}
 	bestAffinity := 0
-	for _, hash := range [...]digest.Hash{active.record.GetSpec().Trace, active.record.Spec.Target} {
+	for index, hash := range [...]digest.Hash{active.record.GetSpec().Trace, active.record.Spec.Target} {
 		for _, w := range s.holders[hash] {
+			if index > 0 && bestAffinity >= lastTargetAffinity { // Without the trace, no worker has more.
+				break
+			}
 			if w.idleElement == nil {
 				continue
 			}
