@@ -3,17 +3,19 @@
 #
 #   bench/leader/run.sh PROGRAM_DIRECTORY none|kill-leader|pause-leader|restart-all [FLAG...]
 #
-# PROGRAM_DIRECTORY holds crashcut and leader. The fault comes 3 s after the first submission.
+# PROGRAM_DIRECTORY holds crashcut and leader. The fault comes 1 s after the first submission.
 set -u
 programs=$(realpath "$1") fault=$2
 shift 2
 directory=$(mktemp -d)
 trap 'kill -KILL "${process_ids[@]}" 2>/dev/null; rm -rf "$directory"' EXIT
 cd "$directory" || exit
+# Under its own name the program would be the base of patches, which each worker keeps in memory.
+cp "$programs/crashcut" coordinator
 
 start_coordinators() {
 	for index in 1 2 3; do
-		GOMAXPROCS=8 "$programs/crashcut" coordinator --credentials coordinator.json --data-directory $index \
+		GOMAXPROCS=8 ./coordinator coordinator --credentials coordinator.json --data-directory $index \
 			--address 127.0.0.1:1740$index 2>>$index.log &
 		process_ids[index]=$!
 		disown
@@ -34,7 +36,7 @@ benchmark_id=$!
 while kill -0 $benchmark_id && ! grep -q 'jobs submitted' ./?.log; do sleep 0.05; done
 leader=$(grep 'is_leader":true' ?.log | sort -k1.6 | tail -1 | cut -c1)
 print_processor_times before
-[ "$fault" = none ] || sleep 3
+[ "$fault" = none ] || sleep 1
 case $fault in
 kill-leader) kill -KILL "${process_ids[leader]}" ;;
 pause-leader) kill -STOP "${process_ids[leader]}" ;;

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -146,11 +145,10 @@ func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Sou
 	uploaded := make(chan api.Submission, len(sources))
 	startContext, stopStarting := context.WithCancel(uploadContext)
 	go s.StartUploadedJobs(startContext, s.batch, uploaded)
-	var uploads errgroup.Group
-	uploads.SetLimit(submit.WindowSize)
+	uploads := submit.NewWindow()
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
 		prepared, err := s.prepareJob(uploadContext, source)
-		uploads.Go(func() error {
+		uploads.StartTask(source.Size, func() {
 			if s.manifest == nil {
 				err = s.submitJob(uploadContext, index, prepared, err)
 			} else if err == nil {
@@ -162,10 +160,9 @@ func (s *sourceSubmitter) submitSources(ctx context.Context, sources []input.Sou
 				abortUploads(fmt.Errorf("not submitted: %w", api.ToError(err)))
 			}
 			jobs[index], failures[index] = prepared, err
-			return nil
 		})
 	})
-	_ = uploads.Wait() // No function returns an error.
+	uploads.WaitForTasks()
 	stopStarting()
 	if s.manifest != nil {
 		s.commitManifest(ctx, jobs, failures)

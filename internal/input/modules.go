@@ -3,6 +3,7 @@ package input
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"go.starlark.net/resolve"
@@ -10,6 +11,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// loadPattern matches the start of each load statement. A search for it takes a small part of the time of a parse.
+var loadPattern = regexp.MustCompile(`load[\s\\]*\(`)
 
 // findModules returns the set of modules: the valid scripts that define no run, and that one of paths loads, directly
 // or through other scripts.
@@ -26,7 +30,7 @@ func findModules(paths []string) map[string]bool {
 			if _, isVisited := isModule[loadedPath]; isVisited {
 				continue
 			}
-			if loaded := parseScript(loadedPath); loaded != nil {
+			if loaded := parseScript(loadedPath, nil); loaded != nil {
 				isModule[loadedPath] = !definesRun(loaded)
 				visitLoads(loadedPath, loaded)
 			}
@@ -36,7 +40,7 @@ func findModules(paths []string) map[string]bool {
 		if getExtension(path) != WorkloadExtension {
 			continue
 		}
-		if file := parseScript(path); file != nil {
+		if file := parseScript(path, loadPattern); file != nil {
 			visitLoads(path, file)
 		}
 	}
@@ -50,8 +54,8 @@ func definesRun(file *syntax.File) bool {
 	return slices.ContainsFunc(file.Module.(*resolve.Module).Globals, func(b *resolve.Binding) bool { return b.First.Name == "run" })
 }
 
-// parseScript returns nil unless path is a regular file with a valid script.
-func parseScript(path string) *syntax.File {
+// parseScript returns nil unless path is a regular file with a valid script, which contains pattern unless that is nil.
+func parseScript(path string, pattern *regexp.Regexp) *syntax.File {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
@@ -59,7 +63,7 @@ func parseScript(path string) *syntax.File {
 	if err == nil {
 		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	}
-	if err != nil {
+	if err != nil || pattern != nil && !pattern.Match(data) {
 		return nil
 	}
 	file, _ := (&syntax.FileOptions{LoadBindsGlobally: true}).Parse(path, data, 0)

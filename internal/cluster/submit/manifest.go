@@ -9,7 +9,7 @@ import (
 )
 
 // preliminaryInterval is the longest time that an uploaded job of a manifest waits for the other uploads.
-const preliminaryInterval = 250 * time.Millisecond
+const preliminaryInterval = 25 * time.Millisecond
 
 // Job is a submission with the blobs that its spec names.
 type Job struct {

@@ -5,15 +5,38 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/coalesce"
 )
 
-// WindowSize is the number of jobs that a caller should keep in upload or submission, so that they share
-// requests. It does not depend on the cores, because these jobs wait for the network. A larger window only
-// lengthens the queue at the storage nodes; see journal/blob-distribution.md.
-const WindowSize = 64
+// windowBytes bounds the inputs that a caller keeps in upload or submission, so that they share requests. A larger
+// window only lengthens the queue at the storage nodes; see journal/blob-distribution.md. It holds 64 traces, or a night of scripts.
+const windowBytes, minimumInputBytes, maximumInputBytes = 4 << 20, 8 << 10, 64 << 10
+
+// Window runs the uploads and submissions of one caller.
+type Window struct {
+	group sync.WaitGroup
+	space *semaphore.Weighted
+}
+
+// NewWindow returns an empty window.
+func NewWindow() *Window { return &Window{space: semaphore.NewWeighted(windowBytes)} }
+
+// StartTask waits until the window has room for an input of inputBytes, and then runs task on a new goroutine.
+func (w *Window) StartTask(inputBytes int64, task func()) {
+	weight := min(max(inputBytes, minimumInputBytes), maximumInputBytes)
+	_ = w.space.Acquire(context.Background(), weight) // That context never ends.
+	w.group.Go(func() {
+		defer w.space.Release(weight)
+		task()
+	})
+}
+
+// WaitForTasks returns when all tasks have ended.
+func (w *Window) WaitForTasks() { w.group.Wait() }
 
 // Submitter submits each job once its blobs are stored. It uploads each blob once, and merges concurrent
 // submissions into one request. It is safe for concurrent use.
