@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"lakemoor.example/crashcut/internal/cluster/sharedtable"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
@@ -38,6 +39,9 @@ var (
 	timeout     = flag.Duration("timeout", time.Hour, "leave a job incomplete after this time")
 	jsonPath    = flag.String("json", "", "write each job's report with its units to `FILE`, as a line of JSON")
 )
+
+// sharedTable serves all jobs, as on a cluster.
+var sharedTable = sharedtable.NewMemory(1 << 30)
 
 func main() {
 	flag.Parse()
@@ -105,7 +109,7 @@ func measureSource(source input.Source, targets *input.Finder, slots chan struct
 	m := &measurement{
 		Report: report.Report{Name: source.Name, Status: report.Running},
 		spec:   prepared.Spec, slots: slots, tree: job.NewTree(),
-		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: directory},
+		runner: execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, Table: sharedTable, ScratchRoot: directory},
 	}
 	if *reuses {
 		m.runner.Processes = process.NewPool(directory, nil, *workerCount)
