@@ -12,6 +12,7 @@ of whole jobs from `bench/counting`, single runs on a loaded machine, directly b
 | The guarantees beyond the bare contract are verified when a class first needs them. Most pass without | 6101-060 | 31, longest unit 12.5 | 19, 4.7 |
 | The cases of a restart spread over units, if the middle one predicts more than two budgets | 6101-065 | longest unit 8.4, critical path 11.8 | 4.3, 8.4 |
 | Groups of ranks and sets of cases state their expected work, so that the selection does not run them one after the other | 7102-055, 7102-126 | critical paths 8.1, 14.7 | 5.3, 11.3 |
+| A unit that evaluates only pairs does not record the first execution again | 99021-289, 99022-042 | 48, 63 | 36, 54 |
 
 [bugs/restarts-groups-repeat-confirmation.md](bugs/restarts-groups-repeat-confirmation.md) has the gains for failing jobs.
 

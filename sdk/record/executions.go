@@ -47,7 +47,12 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	if search := faults.GetSearch(ctx); search != nil {
 		return nil, searchFaults(ctx, job, nil, search)
 	}
-	job.applyStage(ctx, limit)
+	if job.applyStage(ctx, limit); job.onlySelects {
+		recorder := job.NewClassRecorder(startServers)
+		recorder.payloads = payloadPool{}
+		_, err := job.NewSelector(newUnrecordedTrace(endpoints, job)).SelectSchedules(ctx, recorder)
+		return nil, err
+	}
 	first, firstProfile, err := recordVerified(ctx, endpoints, job, plan{})
 	if errors.Is(err, errSizeLimit) {
 		return []*Trace{newUnrecordedTrace(endpoints, job)}, nil

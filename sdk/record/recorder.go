@@ -62,9 +62,9 @@ type Job struct {
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
 	// sizeLimit, skipsDryRun and storageStage are those of Stage.
-	sizeLimit    int
-	skipsDryRun  bool
-	storageStage StorageStage
+	sizeLimit                int
+	skipsDryRun, onlySelects bool
+	storageStage             StorageStage
 	// RunsOnce makes a limit of 1 strict: the selector adds no execution.
 	RunsOnce bool
 	// Workload becomes that of the traces.

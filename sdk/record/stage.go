@@ -18,6 +18,8 @@ type Stage struct {
 	SizeLimit int
 	// SkipsDryRun means that another process records the first execution too, and reports an error for which IsLateError holds.
 	SkipsDryRun bool
+	// OnlySelects skips all executions but those of the Selector, whose first one has no calls. The result has no trace.
+	OnlySelects bool
 }
 
 // StorageStage says which stage records the executions for the storage system's layer. They do not depend on the
@@ -46,6 +48,7 @@ func WithStage(ctx context.Context, stage Stage) context.Context {
 // applyStage changes j for the Stage of ctx, if there is one. limit is that of RecordExecutions.
 func (j *Job) applyStage(ctx context.Context, limit int) {
 	if stage, isStaged := ctx.Value(stageKey{}).(Stage); isStaged {
+		j.onlySelects = stage.OnlySelects
 		if j.NewSelector, j.skipsDryRun, j.storageStage = stage.NewSelector, stage.SkipsDryRun, stage.Storage; limit != 1 {
 			j.sizeLimit = stage.SizeLimit
 		}

@@ -115,20 +115,20 @@ func (d Definition) newCheapSelector(first *Trace) record.Selector {
 	return d.newSelector(first, explore.DefaultWorkBudget)
 }
 
-// resumeSelection gives selector the progress, the part and the outcomes of request.
-func resumeSelection(selector *judge.Selector, request protocol.SelectionRequest) error {
+// decodeSelection returns the progress and the outcomes of request. progress is nil at the start of the loop.
+func decodeSelection(request protocol.SelectionRequest) (progress *judge.Progress, outcomes []judge.Outcome, err error) {
 	if len(request.Progress) == 0 {
-		return nil
+		return nil, nil, nil
 	}
-	selector.Progress, selector.Range = judge.Progress{}, judge.Range(request.Part)
 	for _, encoded := range request.Outcomes {
-		var outcomes []judge.Outcome
-		if err := codec.Unmarshal(encoded, &outcomes); err != nil {
-			return err
+		var added []judge.Outcome
+		if err := codec.Unmarshal(encoded, &added); err != nil {
+			return nil, nil, err
 		}
-		selector.Outcomes = append(selector.Outcomes, outcomes...)
+		outcomes = append(outcomes, added...)
 	}
-	return codec.Unmarshal(request.Progress, &selector.Progress)
+	progress = new(judge.Progress)
+	return progress, outcomes, codec.Unmarshal(request.Progress, progress)
 }
 
 func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
@@ -152,22 +152,23 @@ func (o *observedSelector) SelectSchedules(ctx context.Context, recorder *record
 
 func (s *service) continueSelection(request protocol.SelectionRequest, unitWork explore.Work) (result protocol.SelectionResult, err error) {
 	var selector observedSelector
-	var decodingErr error
+	progress, outcomes, err := decodeSelection(request)
+	if err != nil {
+		return result, err
+	}
 	stage := record.Stage{NewSelector: func(first *Trace) record.Selector {
 		selector.Selector = s.definition.newSelector(first, unitWork)
-		selector.IsDeferred = true
-		if decodingErr = resumeSelection(selector.Selector, request); decodingErr != nil {
-			return deferringSelector{selector.Selector}
+		if selector.IsDeferred = true; progress != nil {
+			selector.Progress, selector.Outcomes, selector.Range = *progress, outcomes, judge.Range(request.Part)
 		}
 		return &selector
 	}}
+	stage.OnlySelects = progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
 	if request.HasStorageExecutions {
 		stage.Storage = record.StorageRecordedEarlier
 	}
 	executions, err := s.definition.RecordWorkload(s.definition.addStage(context.Background(), stage), request.Workload, request.Servers)
 	switch {
-	case decodingErr != nil:
-		return result, decodingErr
 	case selector.Selector == nil && err != nil && !record.IsLateError(err):
 		return protocol.SelectionResult{FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
 	case selector.Selector == nil || err != nil:

@@ -161,6 +161,14 @@ type Progress struct {
 	Work                                   explore.Work
 }
 
+// NeedsFirstExecution reports whether the items of part may use the calls of the first execution, in a deferred selection.
+// Pairs of crashes use them only to verify the guarantees.
+func (p *Progress) NeedsFirstExecution(part Range) bool {
+	return part == Range{} || slices.ContainsFunc(p.Queue[part.Start:part.End], func(item Item) bool {
+		return !item.IsSecondCrash || item.Guarantees == nil && item.Cases == nil
+	})
+}
+
 func (p *Progress) isOutdated(outcome Outcome) bool {
 	return outcome.Knowledge != nil && outcome.BaseVersion != p.Knowledge.getVersion()
 }
