@@ -46,6 +46,10 @@ const FaultFreeExecutions = "fault_free_executions"
 // SelectionLimit is the ScheduleCoverage.Kind which says that a higher Workload.RunBudget may remove some Execution.Errors.
 const SelectionLimit = "selection_limit"
 
+// UnsearchedSchedules is the ScheduleCoverage.Kind of a search that has ended after a finding, without covering one
+// preemption. Other causes may remain, so no accepted risk makes its job pass.
+const UnsearchedSchedules = "unsearched_schedules"
+
 // ContractSummary is the ScheduleCoverage.Kind whose Text is the JSON of what the contract graphs add to the report.
 const ContractSummary = "contract_summary"
 

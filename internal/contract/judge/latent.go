@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
@@ -37,12 +39,46 @@ func (e *evaluation) verifyGuarantees(kept trace.Guarantees) *trace.Guarantees {
 	return &kept
 }
 
+// listFileHistories returns the calls that change or sync each file of t, and whether two ranks do so to one file after the setup.
+func listFileHistories(t *trace.Trace) (histories map[uint64][]byte, hasSharedFile bool) {
+	histories = map[uint64][]byte{}
+	writers := map[uint64]int32{}
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if !slices.Contains([]string{"create", "write", "truncate", "fsync"}, call.Name) {
+			continue
+		}
+		histories[call.FileID] = fmt.Appendln(histories[call.FileID], call.Name, call.Path, call.Offset, len(call.Data), call.StripeSize)
+		if writer, isKnown := writers[call.FileID]; isKnown && writer != call.Rank {
+			hasSharedFile = true
+		} else if call.Begin != trace.None {
+			writers[call.FileID] = call.Rank
+		}
+	}
+	return histories, hasSharedFile
+}
+
+// repeatsFileHistories reports whether each file of recorded has one writer, and the same calls as a file of first. The
+// guarantees of the bare contract concern one file each, so first has then tested them.
+func repeatsFileHistories(recorded, first *trace.Trace) bool {
+	histories, hasSharedFile := listFileHistories(recorded)
+	testedHistories, _ := listFileHistories(first)
+	isTested := map[string]bool{}
+	for _, history := range testedHistories {
+		isTested[string(history)] = true
+	}
+	maps.DeleteFunc(histories, func(_ uint64, history []byte) bool { return isTested[string(history)] })
+	return !hasSharedFile && len(histories) == 0
+}
+
 // getGuarantees returns those of the item's contract graph if it usesGuarantees, or else of its bare one. Each set is
 // verified at its first use, and further items inherit it.
 func (e *evaluation) getGuarantees(usesGuarantees bool) trace.Guarantees {
 	switch {
 	case usesGuarantees && e.item.Guarantees == nil:
 		e.item.Guarantees = e.verifyGuarantees(e.selector.getFirstGuarantees())
+	case !usesGuarantees && e.item.BareGuarantees == nil && repeatsFileHistories(e.class.Trace, e.selector.first):
+		e.item.BareGuarantees = new(e.selector.Progress.BareGuarantees)
 	case !usesGuarantees && e.item.BareGuarantees == nil:
 		e.item.BareGuarantees = e.verifyGuarantees(e.selector.Progress.BareGuarantees)
 	}

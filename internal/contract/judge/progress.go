@@ -156,9 +156,9 @@ type Progress struct {
 	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
 	HasJudgedStorage, HasStorageFailure bool
 
-	LacksGraph, IsSearchAborted            bool
-	ItemCount, ClassCount, RefutationCount int
-	Work                                   explore.Work
+	LacksGraph, IsSearchAborted                       bool
+	ItemCount, TaskCount, ClassCount, RefutationCount int
+	Work                                              explore.Work
 }
 
 // NeedsFirstExecution reports whether the items of part may use the calls of the first execution, in a deferred selection.
@@ -237,8 +237,11 @@ func (p *Progress) refillQueue(runBudget int64) {
 		return
 	}
 	if !p.IsSearchAborted && (!hasVerdict || p.Work/searchWorkPerRun <= runBudget) {
+		if p.Search.RoundLimit = 0; hasVerdict { // A round of costly classes would exceed the budget many times.
+			p.Search.RoundLimit = int(1 + (runBudget-p.Work/searchWorkPerRun)/(1+p.Work/searchWorkPerRun/int64(1+p.TaskCount)))
+		}
 		for _, task := range p.Search.TakeTasks() {
-			p.Queue = append(p.Queue, Item{Task: task, UsesGuarantees: p.HasLatentLimit})
+			p.Queue, p.TaskCount = append(p.Queue, Item{Task: task, UsesGuarantees: p.HasLatentLimit}), p.TaskCount+1
 		}
 	}
 	if len(p.Queue) > 0 {
@@ -253,13 +256,18 @@ func (p *Progress) refillQueue(runBudget int64) {
 	})
 }
 
+func (p *Progress) coversOnePreemption() bool {
+	bound := p.Search.GetBound()
+	return bound.IsComplete || bound.PreemptionCount >= 1
+}
+
 // listErrors returns what keeps the job from passing, once the loop has ended.
 func (p *Progress) listErrors() []string {
 	messages := slices.Clone(p.Limits)
 	for _, open := range p.OpenItems {
 		messages = append(messages, open.Failures...)
 	}
-	if bound := p.Search.GetBound(); !bound.IsComplete && bound.PreemptionCount < 1 {
+	if !p.coversOnePreemption() && len(p.Knowledge.Causes) == 0 {
 		messages = append(messages, "the schedules with one preemption exceeded the run budget")
 	}
 	return listDistinct(messages)
@@ -278,6 +286,10 @@ func (p *Progress) describeCoverage() []trace.ScheduleCoverage {
 	if p.RefutationCount > 0 {
 		const text = "failing conditions that the contract permits, and that a declared guarantee excludes"
 		entries = append(entries, trace.ScheduleCoverage{Kind: "refuted_failures", Text: text, Count: p.RefutationCount})
+	}
+	if !p.coversOnePreemption() && len(p.Knowledge.Causes) > 0 {
+		const text = "the search for further causes ended at the run budget, before it covered one preemption"
+		entries = append(entries, trace.ScheduleCoverage{Kind: trace.UnsearchedSchedules, Text: text})
 	}
 	bound := p.Search.GetBound()
 	switch {

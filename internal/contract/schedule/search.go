@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -8,6 +9,8 @@ import (
 const (
 	// roundSize limits the result of TakeTasks.
 	roundSize = 64
+	// contendedBranchCount is the number of pending alternatives from which Node.isContended can hold.
+	contendedBranchCount = 4
 	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
 	// need no more.
 	unboundedLead = 160
@@ -34,6 +37,8 @@ type Search struct {
 	SiteCounts  map[uint64]int
 	IsSampling  bool
 	SampleCount uint64
+	// RoundLimit, unless 0, lowers roundSize.
+	RoundLimit int
 }
 
 // Level holds the tasks with one number of preemptions, or those of the unbounded search.
@@ -53,13 +58,13 @@ type Node struct {
 	OpenCount int
 }
 
-// isContended reports whether the last alternative has conflicted with all of several earlier ones, as in an election.
+// isContended reports whether the last alternative has conflicted with all earlier ones and many remain, as in an election.
 // It has emptied their sleep set at once, so the remaining ones run side by side without each other's footprints. A
 // smaller sleep set can only repeat classes.
 func (n *Node) isContended() bool {
 	last := len(n.Blocks) - 1
 	isIndependent := func(earlier Block) bool { return !hasConflict(earlier.Accesses, n.Blocks[last].Accesses) }
-	return last >= 2 && !slices.ContainsFunc(n.Blocks[:last], isIndependent)
+	return last >= 1 && len(n.Branches) >= contendedBranchCount && !slices.ContainsFunc(n.Blocks[:last], isIndependent)
 }
 
 // Bound states which schedules the classes so far cover.
@@ -130,16 +135,17 @@ func (s *Search) BeginSampling() { s.IsSampling = true }
 // TakeTasks returns tasks that can run in any order, or none if the search is complete. AddResult must have been
 // called for each earlier task.
 func (s *Search) TakeTasks() (tasks []Task) {
+	limit := min(cmp.Or(s.RoundLimit, roundSize), roundSize)
 	switch openLevel := s.findOpenLevel(); {
 	case s.GetBound().IsComplete:
 	case s.IsSampling:
-		for range roundSize {
+		for range limit {
 			tasks = append(tasks, Task{Sample: s.takeSample()})
 		}
 	case s.Lead < 0 || openLevel == len(s.Levels):
-		tasks = s.Levels[unboundedLevel].takeRound()
+		tasks = s.Levels[unboundedLevel].takeRound(limit)
 	default:
-		tasks = s.Levels[openLevel].takeRound()
+		tasks = s.Levels[openLevel].takeRound(limit)
 	}
 	loops := maps.Clone(s.Loops)
 	for index := range tasks {
@@ -149,11 +155,11 @@ func (s *Search) TakeTasks() (tasks []Task) {
 	return tasks
 }
 
-func (l *Level) takeRound() (tasks []Task) {
+func (l *Level) takeRound(limit int) (tasks []Task) {
 	for ; len(l.Queue) > 0; l.Queue = l.Queue[1:] {
 		if index := slices.IndexFunc(tasks, l.Queue[0].canFollow); index >= 0 {
 			tasks[index].Followers = append(tasks[index].Followers, l.Queue[0])
-		} else if len(tasks) < roundSize {
+		} else if len(tasks) < limit {
 			tasks = append(tasks, l.Queue[0])
 		} else {
 			break

@@ -144,7 +144,8 @@ func (u *fixUnit) evaluateTrial(join job.Unit) (*repair.Trial, error) {
 	trial := &repair.Trial{
 		Request:    request,
 		IsRejected: message != "",
-		IsPartial:  slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings),
+		IsPartial: slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings) ||
+			summary.Coverage.HasKind(report.UnsearchedSchedules),
 		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
 			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
 	}

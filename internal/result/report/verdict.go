@@ -23,6 +23,9 @@ const (
 // ScheduleBound has in Text the schedules to which a search was limited, such as "up to 2 preemptions".
 const ScheduleBound CoverageKind = "schedule_bound"
 
+// UnsearchedSchedules is trace.UnsearchedSchedules.
+const UnsearchedSchedules CoverageKind = "unsearched_schedules"
+
 // GetVerdict returns r.Verdict, which a coordinator has computed. For the report of a local job, it computes the verdict.
 func (r *Report) GetVerdict() Verdict {
 	switch {
@@ -42,7 +45,7 @@ func (r *Report) GetVerdict() Verdict {
 
 // IsFullyEvaluated reports whether the job is complete, and each of its states and scenarios has a verdict.
 func (r *Report) IsFullyEvaluated() bool {
-	return r.Status == Complete && r.States.Unexplorable.IsZero() &&
+	return r.Status == Complete && r.States.Unexplorable.IsZero() && !r.Coverage.HasKind(UnsearchedSchedules) &&
 		!r.Coverage.HasKind(SkippedScenarios) && !r.Coverage.HasKind(UncountedExecutions) && !r.Coverage.HasKind(OlderEngine)
 }
 

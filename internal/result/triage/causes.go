@@ -123,6 +123,7 @@ func groupByName(reports []report.Report) map[string][]report.Report {
 // HasAllFindings reports whether the absence of a finding from jobReport proves that its cause is absent.
 func HasAllFindings(jobReport report.Report) bool {
 	return jobReport.Status == report.Complete && !jobReport.Coverage.HasKind(report.OlderEngine) &&
+		!jobReport.Coverage.HasKind(report.UnsearchedSchedules) &&
 		!slices.ContainsFunc(jobReport.Unexplorable, report.Unexplorable.MayHideFindings) &&
 		(len(jobReport.Unexplorable) > 0 || jobReport.States.Unexplorable.IsZero())
 }

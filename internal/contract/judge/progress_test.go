@@ -1,0 +1,36 @@
+package judge
+
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/result/finding"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/triage"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+func TestSearchThatEndsAfterAFindingProvesNoAbsence(t *testing.T) {
+	progress := Progress{Search: schedule.NewSearch(0)}
+	if messages := progress.listErrors(); len(messages) != 1 {
+		t.Errorf("the errors without a finding are %q, expected that of the run budget", messages)
+	}
+	progress.Knowledge.Causes = []confirm.Cause{{}}
+	if messages := progress.listErrors(); len(messages) > 0 {
+		t.Errorf("the errors after a finding are %q, expected none", messages)
+	}
+	result := report.Report{Status: report.Complete}
+	result.AddCoverage(finding.ListScheduleCoverage(trace.Execution{Coverage: progress.describeCoverage()})...)
+	if result.IsFullyEvaluated() || triage.HasAllFindings(result) {
+		t.Errorf("a report with the coverage %+v can be accepted, or show that a finding is fixed", result.Coverage)
+	}
+}
+
+func TestCostlyRoundEndsNearTheBudget(t *testing.T) {
+	const runBudget = 1000
+	progress := Progress{Search: schedule.NewSearch(0), Work: 800 * searchWorkPerRun, TaskCount: 7, HasStorageFailure: true}
+	if progress.refillQueue(runBudget); len(progress.Queue) != 2 {
+		t.Errorf("the round has %d tasks of 100 runs each, expected 2 for the remaining 200", len(progress.Queue))
+	}
+}
