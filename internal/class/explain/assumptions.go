@@ -36,6 +36,7 @@ type edgeSearch struct {
 	*finding.OperationIndex
 	kinds               []edgeKind
 	edges               []finding.Edge
+	hasEdge             map[finding.Edge]bool
 	counterexampleCount int
 	evaluator           *guard.Evaluator
 	// triggers has the positive literals of all classes. The order drops from one class the start of an
@@ -48,7 +49,7 @@ type edgeSearch struct {
 }
 
 func (e *explainer) newEdgeSearch(layer task.Layer) *edgeSearch {
-	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, layer)}
+	s := &edgeSearch{explainer: e, OperationIndex: finding.NewOperationIndex(e.graph, layer), hasEdge: map[finding.Edge]bool{}}
 	s.evaluator, s.workLimit = e.table.NewEvaluator(), e.table.GetSolverStepCount()+edgeWorkBudget+edgeWorkPerNode*int64(e.graph.GetNodeCount())
 	return s
 }
@@ -127,8 +128,15 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 			isTriggered = s.table.Or(s.listLiterals(append(slices.Clip(present[edge.Trigger]), trigger))...)
 		}
 		isComplete := s.testComplete(append(slices.Clip(absent[edge.Required]), required))
-		class, s.edges = s.table.And(class, s.table.Or(isTriggered.Not(), isComplete)), append(s.edges, edge)
+		class = s.table.And(class, s.table.Or(isTriggered.Not(), isComplete))
+		s.addEdge(edge)
 		s.addKinds(edge)
+	}
+}
+
+func (s *edgeSearch) addEdge(edge finding.Edge) {
+	if !s.hasEdge[edge] {
+		s.hasEdge[edge], s.edges = true, append(s.edges, edge)
 	}
 }
 
@@ -189,13 +197,13 @@ func (s *edgeSearch) applyKind(class guard.Guard, kind edgeKind, absent, present
 				})
 				violation = s.table.And(violation, s.table.Or(s.listLiterals(unordered)...))
 			}
-			stepBudget := int(stepLimit - s.table.GetSolverStepCount())
+			edge, stepBudget := finding.Edge{Required: required, Trigger: trigger}, int(stepLimit-s.table.GetSolverStepCount())
 			if violation == guard.False ||
-				stepBudget > 0 && s.solver.Solve(s.table.And(class, violation), stepBudget, nil) == guard.Unsatisfiable {
+				!s.hasEdge[edge] && stepBudget > 0 && s.solver.Solve(s.table.And(class, violation), stepBudget, nil) == guard.Unsatisfiable {
 				continue
 			}
 			conjuncts = append(conjuncts, violation.Not())
-			s.edges = append(s.edges, finding.Edge{Required: required, Trigger: trigger})
+			s.addEdge(edge)
 		}
 	}
 	return s.table.And(conjuncts...)
