@@ -65,3 +65,16 @@ Single profiles of 58 failing jobs of `--coordinated --seed 4801`, 144 core-seco
 
 The trials of the 34 jobs that have some take 16.5 of their 58 core-seconds. A trial on the contract graph alone would take a quarter of that, but would call
 a sync tested on a build whose sync is broken.
+
+## A finding with many classes
+
+`s4802-102-cesm-pointer_first` has 676 failing classes in 148,000 nodes, which share the 75 versions of a pointer. Its explanations took
+37.6 of its 80 core-seconds. Single profiles, cumulatively:
+
+| change | core-seconds |
+| --- | --- |
+| each edge is tested for relevance once per finding, and the solver forgets its learned clauses between classes | 20.2 |
+| the shrinker moves the crash point by masking a prefix instead of closing a set, and the search for a trigger starts at its call | 15.3 |
+
+The first alone halved the time of the assumptions. A first guess of the least crash from the formula's window gained nothing: the time
+was in the watches of earlier classes, not in the number of queries. The reports of 58 other failing jobs are identical, and their cost is unchanged.

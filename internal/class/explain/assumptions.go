@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -98,6 +99,7 @@ func (e *explainer) listAssumptions(c *cause) []string {
 func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 	absent, present := s.groupLiterals(class, false), s.groupLiterals(class, true)
 	class = s.table.And(class, lower.Not())
+	s.table.ForgetClauses()
 	for appliedCount := 0; ; s.counterexampleCount++ {
 		for ; appliedCount < len(s.kinds); appliedCount++ {
 			class = s.applyKind(class, s.kinds[appliedCount], absent, present)
@@ -215,7 +217,8 @@ func (s *edgeSearch) selectTriggers(
 ) (selected []*finding.Operation) {
 	candidates, isSelected := slices.All(triggers), map[int32]bool{}
 	if kind.relation == assumption.AtomicWith {
-		candidates = slices.Backward(triggers)
+		count := sort.Search(len(triggers), func(index int) bool { return slices.Compare(triggers[index].Nodes, required.Nodes) > 0 })
+		candidates = slices.Backward(triggers[:count])
 	}
 	for _, trigger := range candidates {
 		switch {
@@ -223,7 +226,9 @@ func (s *edgeSearch) selectTriggers(
 		case kind.relation == assumption.IsAtomic && trigger != required:
 		case kind.relation == assumption.Before && trigger.Nodes[0] < required.Nodes[0] && kind.isInOneProcess:
 		case s.getKind(finding.Edge{Required: required, Trigger: trigger}) == kind:
-			isSelected[trigger.Process], selected = true, append(selected, trigger)
+			if isSelected[trigger.Process], selected = true, append(selected, trigger); kind.isInOneProcess {
+				return selected
+			}
 		}
 	}
 	return selected

@@ -155,6 +155,7 @@ func (e *explainer) groupLeaves(leaves []explore.Leaf, lower guard.Guard) []*lea
 	var groups []*leafGroup
 	bySignature := map[signature]*leafGroup{}
 	for _, leaf := range leaves {
+		e.table.ForgetClauses()
 		found, answer := e.findMember(e.table.And(leaf.Guard, lower.Not()), solverStepBudget)
 		if answer == guard.Unknown {
 			limit := task.LimitError{Reason: undecidedReason, Source: leaf.Failure.Damage}

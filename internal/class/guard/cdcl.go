@@ -115,6 +115,14 @@ func (t *Table) getCDCLSolver(isDeferring bool) *cdclSolver {
 	return *solver
 }
 
+// ForgetClauses drops the learned clauses, unless their solver has done less work than a new one needs to start. Call it
+// between the queries of unrelated formulas with common literals, each of which would visit the clauses of all earlier ones.
+func (t *Table) ForgetClauses() {
+	if t.values.stepCount-t.forgottenStepCount > t.graph.GetNodeCount()+len(t.terms) {
+		t.cdclSolver, t.forgottenStepCount = nil, t.values.stepCount
+	}
+}
+
 // addVariables makes room for each new term of the table.
 func (p *cdclSolver) addVariables() {
 	literalCount := 2 * len(p.table.terms)

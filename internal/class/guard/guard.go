@@ -55,6 +55,8 @@ type Table struct {
 	// sector where a variable selects between two contents, 15 times the time of one restart. It is off because other formulas
 	// gain nothing. Set it for second crashes; see journal/symbolic-second-crashes.md.
 	RefutesEagerly bool
+	// forgottenStepCount is the step count at which ForgetClauses has last dropped cdclSolver.
+	forgottenStepCount int
 	// visitCount counts the steps of VisitLiterals and of projections.
 	visitCount int64
 

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"math"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -70,6 +71,16 @@ func removeNodes(g *persistence.Graph, set persistence.Set, nodes ...persistence
 	return result
 }
 
+// addPrefix returns set with all nodes up to last. Nodes are in topological order, so a down-closed set stays so.
+func addPrefix(set persistence.Set, last persistence.Node) persistence.Set {
+	result := slices.Clone(set)
+	for index := range result[:last/64] {
+		result[index] = math.MaxUint64
+	}
+	result[last/64] |= math.MaxUint64 >> (63 - last%64)
+	return result
+}
+
 // findFirstPass returns an index in [0, count] such that fails is false there, unless the index is
 // count, and true at the index before it, unless the index is 0.
 func findFirstPass(count int, fails func(index int) bool) int {
@@ -99,7 +110,9 @@ func (s *shrinker) moveCrashPointBack() []persistence.Node {
 	nodes := slices.Collect(s.witness.GetNodes())
 	slices.Reverse(nodes)
 	index := findFirstPass(len(nodes), func(index int) bool {
-		return s.tryWitness(removeNodes(s.graph, s.witness, nodes[:index+1]...))
+		earlier := slices.Clone(s.witness)
+		earlier.KeepPrefix(nodes[index])
+		return s.tryWitness(earlier)
 	})
 	return nodes[index:min(index+1, len(nodes))]
 }
@@ -177,7 +190,7 @@ func (s *shrinker) findRepairingNode() []persistence.Node {
 			nodes = append(nodes, node)
 		}
 	}
-	fails := func(index int) bool { return s.fails(addNodes(s.graph, s.witness, nodes[:index+1]...)) }
+	fails := func(index int) bool { return s.fails(addPrefix(s.witness, nodes[index])) }
 	// With many ranks, the scan can miss the short interval around a barrier that separates the failures of two steps.
 	if index := s.findBarrierEnd(nodes); index >= 0 && !fails(index) {
 		nodes = nodes[:index+1]
