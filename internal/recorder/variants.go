@@ -35,6 +35,9 @@ func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, er
 				return
 			}
 		}
+		if first.Trace.FindFaultMark(trace.FaultConsequence) != trace.None {
+			return // It fails already, and a call that never returns has thousands of pauses.
+		}
 		for _, fault.Pause = range first.Pauses {
 			if paused, err := record(fault); !yield(paused, err) || err != nil {
 				return
