@@ -244,6 +244,7 @@ func (r *recorder) runRanks(ctx context.Context, rankCount int, function func(Ra
 		rank := &tracedRank{recorder: r, index: index, process: int32(len(r.endpoints) + index)}
 		rank.next, rank.stop = iter.Pull(func(yield func(struct{}) bool) {
 			rank.yield = yield
+			growStack(0)
 			rank.result = rank.runFunction(function)
 		})
 		r.ranks[index] = rank

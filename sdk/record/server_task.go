@@ -43,6 +43,15 @@ func (s *tracedServer) startTask(id int, function func() ([]byte, error)) error 
 	return s.resumeTask(task)
 }
 
+// growStack gives a new coroutine the stack that a request needs, while it has no frames to copy.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	frame[index]++
+	return frame[len(frame)-1-index]
+}
+
 // newTask returns a task whose coroutine runs one function after another.
 func (s *tracedServer) newTask() *serverTask {
 	task := new(serverTask)
@@ -55,6 +64,7 @@ func (s *tracedServer) newTask() *serverTask {
 	}
 	task.next, task.stop = iter.Pull(func(yield func(struct{}) bool) {
 		task.yield = yield
+		growStack(0)
 		for isResumed := true; isResumed; isResumed = yield(struct{}{}) {
 			callOrdered(runFunction)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // A trace is short if it has at most one crash state per runsPerShortState of the run budget, and its search.initialSize is
@@ -31,7 +32,7 @@ func (s *search) restartOnEveryImage() {
 			continue
 		}
 		image := s.builder.Build(crash)
-		_, result := traceRecovery(image.GetDisks(), s.program.Recover)
+		recovery, result := traceRecovery(image.GetDisks(), s.program.Recover)
 		if !hasPassed(result) || !s.addFeature("recovered "+s.builder.HashChangedImage(crash, image).String()) {
 			continue
 		}
@@ -41,7 +42,12 @@ func (s *search) restartOnEveryImage() {
 				continue
 			}
 			view := s.selectRanks(scenario, nil)
-			if second, _ := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view); second == nil {
+			if image == nil { // An earlier scenario has changed it. Recovery is deterministic, so its calls need no trace.
+				image = s.builder.Build(crash)
+				runAsTask("recover", task.Filesystem, image.GetDisks(), s.program.Recover)
+			}
+			second, _ := s.recordScenario(crash, image.GetDisks(), recovery, view)
+			if image = nil; second == nil {
 				s.restartAfter(crash, view)
 				return
 			}
