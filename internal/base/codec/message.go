@@ -31,6 +31,8 @@ type layout struct {
 	// head and fields are those of a struct.
 	head   []byte
 	fields []fieldLayout
+	// zero is the encoding of the zero value of a struct that has only integers, booleans and such structs, and otherwise nil.
+	zero []byte
 }
 
 type fieldLayout struct {
@@ -88,6 +90,7 @@ func hasOwnEncoding(pointer any) bool {
 
 func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 	result, majorType := &layout{kind: reflect.Struct, fields: make([]fieldLayout, 0, described.NumField())}, byte(mapType)
+	hasOmittedField := false
 	for index := range described.NumField() {
 		field := described.Field(index)
 		if index == 0 && field.Name == "_" && field.Tag == `cbor:",toarray"` {
@@ -95,6 +98,7 @@ func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 			continue
 		}
 		if !field.IsExported() && !field.Anonymous && field.Tag == "" {
+			hasOmittedField = true
 			continue
 		}
 		added := fieldLayout{layout: newLayout(field.Type, remainingDepth), index: index}
@@ -110,5 +114,8 @@ func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 	}
 	slices.SortStableFunc(result.fields, func(a, b fieldLayout) int { return bytes.Compare(a.key, b.key) })
 	result.head = appendHead(nil, majorType, uint64(len(result.fields)))
+	if !hasOmittedField && !slices.ContainsFunc(result.fields, func(field fieldLayout) bool { return field.kind > reflect.Uint && field.zero == nil }) {
+		result.zero = result.appendValue(nil, reflect.Zero(described), nil)
+	}
 	return result
 }

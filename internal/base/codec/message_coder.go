@@ -90,8 +90,8 @@ func (l *layout) countPayloadBytes(value reflect.Value) (count int) {
 	case l.kind == reflect.Slice || l.kind == reflect.String:
 		return value.Len() + min(value.Len(), maxHeadLength)
 	}
-	for _, field := range l.fields {
-		if field.kind > reflect.Uint {
+	for index := range l.fields {
+		if field := &l.fields[index]; field.kind > reflect.Uint && field.zero == nil {
 			count += field.countPayloadBytes(value.Field(field.index))
 		}
 	}
@@ -113,9 +113,12 @@ func (l *layout) appendValue(data []byte, value reflect.Value, pieces *[][]byte)
 		return appendHead(data, simpleType, falseValue)
 	case l.kind == reflect.String:
 		return append(appendHead(data, textType, uint64(value.Len())), value.String()...)
+	case l.zero != nil && value.IsZero():
+		return append(data, l.zero...)
 	case l.kind == reflect.Struct:
 		data = append(data, l.head...)
-		for _, field := range l.fields {
+		for index := range l.fields {
+			field := &l.fields[index]
 			data = field.appendValue(append(data, field.key...), value.Field(field.index), pieces)
 		}
 		return data
@@ -139,10 +142,15 @@ func (l *layout) appendValue(data []byte, value reflect.Value, pieces *[][]byte)
 
 // decodeValue is the inverse of appendValue.
 func (l *layout) decodeValue(data []byte, value reflect.Value, retain retainFunction) (rest []byte, isDecoded bool) {
+	if l.zero != nil && bytes.HasPrefix(data, l.zero) {
+		value.SetZero()
+		return data[len(l.zero):], true
+	}
 	if l.kind == reflect.Struct {
 		data, isDecoded = bytes.CutPrefix(data, l.head)
-		for _, field := range l.fields {
-			if !isDecoded || !bytes.HasPrefix(data, field.key) {
+		for index := range l.fields {
+			field := &l.fields[index]
+			if !isDecoded || len(field.key) > 0 && !bytes.HasPrefix(data, field.key) {
 				return nil, false
 			}
 			data, isDecoded = field.decodeValue(data[len(field.key):], value.Field(field.index), retain)
