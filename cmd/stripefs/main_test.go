@@ -130,7 +130,7 @@ func TestRecordRejectsBadInput(t *testing.T) {
 		`unknown model "zfs"`:                        {"--storage-model=zfs", everyCallScript},
 		"the sector size is 1000":                    {"--sector-size=1000", everyCallScript},
 		"--ranks applies only to a PROGRAM":          {"--ranks=2", everyCallScript},
-		"the number of ranks is 257":                 {"--ranks=257", "--", examplePath},
+		"the number of ranks is 2049":                {"--ranks=2049", "--", examplePath},
 		"true made no call on stripefs":              {"--", "true"},
 		"false: exit status 1":                       {"--", "false"},
 	} {

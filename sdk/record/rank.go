@@ -29,7 +29,7 @@ type (
 )
 
 // MaximumRankCount limits the ranks of one job.
-const MaximumRankCount = 256
+const MaximumRankCount = 2048
 
 // Rank is one member of a parallel job: its network, its peers and its tracer. It is not safe for
 // concurrent use.

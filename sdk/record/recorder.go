@@ -193,7 +193,8 @@ type recorder struct {
 	ranks            []*tracedRank
 	runningRankCount int
 	// gather is the collective call that some ranks have entered, or nil.
-	gather *gather
+	gather        *gather
+	decodedGather decodedGather
 
 	// tasks holds the requests and timers in progress, by ID.
 	tasks        map[int]activeTask

@@ -120,7 +120,7 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 		{"", "main.star: run is not defined"},
 		{"run = 1\n", "main.star: run is of type int"},
 		{"\ndef run(io):\n    pass\n", "main.star:2: run has 1 parameters"},
-		{"ranks = 257\n", "main.star: ranks is 257"},
+		{"ranks = 2049\n", "main.star: ranks is 2049"},
 		{"ranks = 'two'\n", `main.star: ranks is "two"`},
 		{"load('missing.star', 'x')\n", "main.star:1: cannot load missing.star"},
 		{"load('../library.star', 'x')\n", "outside the script's directory"},
@@ -196,5 +196,17 @@ func TestReadScriptCollectsLoadedFiles(t *testing.T) {
 	}
 	if reloaded, err := LoadScript(t.Context(), script.Source); err != nil || reloaded.RankCount != 2 {
 		t.Errorf("reloading returned %v, %v, expected 2 ranks", reloaded, err)
+	}
+}
+
+func TestCheckpointOfManyRanksStoresEachSize(t *testing.T) {
+	const source = `ranks = 300
+def run(io, rank):
+    io.checkpoint("/steps", 1, "x" * rank)
+    if rank == 0 and json.decode(str(io.read_file("/steps/manifest.checkpoint")))["steps"][0]["sizes"] != list(range(ranks)):
+        fail("the manifest has other sizes")
+`
+	if recorded := recordSource(t, source, 1); len(recorded.Processes) != len(recorded.Servers)+300 {
+		t.Errorf("the trace has %d processes, expected %d servers and 300 ranks", len(recorded.Processes), len(recorded.Servers))
 	}
 }
