@@ -63,6 +63,7 @@ func (s *serverConnection) handleFrame(ctx context.Context, received frame) {
 	request.Header = http.Header{"Content-Type": {received.contentType}}
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(received.body)), int64(len(received.body))
 	s.calls.Go(func() error {
+		growStack(0)
 		response := &responseBuffer{header: http.Header{}, frame: frame{callID: received.callID, status: http.StatusOK}}
 		s.next.ServeHTTP(response, request)
 		s.cancellations.Delete(received.callID)
@@ -74,6 +75,14 @@ func (s *serverConnection) handleFrame(ctx context.Context, received frame) {
 		}
 		return nil
 	})
+}
+
+// growStack gives a new goroutine the stack that a call needs, while a copy is still cheap; see journal/cluster-night.md.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 // responseBuffer implements http.ResponseWriter.
