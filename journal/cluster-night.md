@@ -52,6 +52,34 @@ Ten nights are 3,400 core-seconds and 4,500 slot-seconds, or 9 s on 500 workers,
 is gained; the coordinators' links are the likely cause, which was not isolated. In those runs 5% of half of the workers' units took
 over 1 s of wall time, and the longest 15 s.
 
+## What the cluster adds to a night of scripts
+
+`bench/leader` had synthetic jobs, which showed none of the waits below. It now records the units of a real night and replays them, with their
+results and blobs. Seed 7001 with `--coordinated` has 3,450 units, 4 MB of results and 41 MB of blobs. All figures are from one machine with
+32 cores at a load average of 35 to 110, where the 500 simulated workers are themselves the limit. So only the counts predict separate machines.
+
+| change | before | after |
+| --- | --- | --- |
+| The client's window counts bytes, so a night of scripts is one round. The later of five rounds had competed with the workers' outputs | submitted in 2.2 and 2.4 s | 0.4 s twice |
+| A unit verifies its cached blobs with XXH3 on a mapping, not with BLAKE3 | 12 to 15 ms for the target; a worker's own core-seconds for 21 jobs 4.3, 4.6, 4.3 | 4 to 5 ms; 3.6, 3.6, 3.3 |
+| A worker has the timer slack of its targets. The runtime's monitor thread was a sixth of its time | 3.6, 3.6, 3.3 | 3.1, 3.2, 3.0 |
+| The delay before a withheld error is confirmed is divided by the number of workers. The test of a fix can end with such an error, four times in one chain | 1.0 to 1.1 s per link | 0.5 to 0.6 s |
+| A multiplexed call grows its stack once, at its start | copying stacks is 7.5 and 8.1% of the leader's time | 4.0 and 4.5% |
+
+Not timed alone: the search for modules parses only scripts that contain `load(`, which was 16% of a client's time and serial; the first jobs of a batch wait
+25 ms instead of 250; the search for an idle holder ends at the first of the best kind; and the memory reserve refills 0.5 s after a unit, not during its commit.
+
+What remains:
+
+- A hop from the end of a unit to the start of its child has a median of 14 ms with the coordinators on a tmpfs, and 24 to 29 ms on a busy disk. It has
+  four serial syncs, and a fifth with an uploaded output. Sending entries before the leader's own sync would save two.
+- A unit is one lease, one completion and about one heartbeat, and costs the leader 1.6 to 2.5 ms here. The profile is flat: the ledger and the scheduler
+  are about a tenth. The guess had been 10,000 to 30,000 units a night; at 3,450, batched grants and commits were not built.
+- The two followers send 275 MB per night, mostly traces of 16 to 550 kB, because only 39% of the grants go to a worker that has the trace. Ten nights
+  therefore need about 7 s on two links of 200 MB/s, unless there are further storage nodes. Passing such traces between workers was not tried: it costs a handshake each.
+- A worker asks for its next unit before its result is committed, so under a backlog a child rarely stays on its parent's worker. Waiting for the commit would idle the slot for a hop.
+- Trusting a cached file for a few seconds was rejected: `bugs/disks-08-flipped-bit-in-cache.md` had that cause.
+
 ## Not built
 
 - Choosing the representatives of second crashes is one unit, and the tally waits for that search.

@@ -114,7 +114,7 @@ workers' retry delay; a late announcement costs one repeated unit. It orders the
 
 ## A thousand workers with short units
 
-`bench/leader` runs 3,000 jobs of 400 developers on 1,000 real workers in one process. Their 51,000 units sleep for 100 ms, so the slots
+`bench/leader` then ran 3,000 jobs of 400 developers on 1,000 real workers in one process. Their 51,000 units sleep for 100 ms, so the slots
 allow 10,000 units a second. Three coordinators with 8 threads each share one disk, on a machine with 32 cores that runs nothing else.
 Three alternating runs of `bench/leader/run.sh bin none`:
 
