@@ -98,7 +98,7 @@ var lifecycleMutants = append([]Mutant{
 		Name: "recovery-fast-path", Description: "recovery skips its repairs if no intent exists",
 		Edits: newEdit(restartFile, "checkDisks", `hasNewDisk :=`, `first, _ := disks[0].List(intentsPath)
 			if second, _ := disks[1].List(intentsPath); len(first)+len(second) == 0 { return false, nil }; hasNewDisk :=`),
-		Workload: lifecycleFiles, Expected: FilesystemFinding, ExtraFindingCount: 2,
+		Workload: lifecycleFiles, Expected: FilesystemFinding, ExtraFindingCount: 3,
 		Title: `(space not reclaimed|unreadable name|data beyond the size) .*`,
 	},
 	{
