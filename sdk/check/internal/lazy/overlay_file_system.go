@@ -108,8 +108,16 @@ func decideSize(context task.Context, size number) int64 {
 	return sizes[sort.Search(len(sizes)-1, func(index int) bool { return !decideCondition(context, size.testAtLeast(sizes[index+1])) })]
 }
 
+// decideLength avoids the thresholds of an encoded string, which take a condition for each pair of a segment and a length.
+func (r contentReader) decideLength(context task.Context) int64 {
+	if d, start := r.content.findEncodedRange(); d != nil {
+		return max(0, int64(len(decidePrefix(context, d, start+r.content.length.maximum)))-start)
+	}
+	return decideSize(context, r.content.length)
+}
+
 func (r contentReader) GetSize(context task.Context) (int64, error) {
-	return decideSize(context, r.content.length), nil
+	return r.decideLength(context), nil
 }
 
 // ReadPiece does not clear the bytes beyond the size: every reader in package fsview tests the size first.
@@ -117,6 +125,13 @@ func (r contentReader) ReadPiece(context task.Context, offset, length int64) (st
 	var parts []string
 	stored := cutRange(r.content, offset, offset+length)
 	for position := int64(0); position < length; {
+		if located, count := stored.locateInSource(position); located.source.encoded != nil {
+			count = min(count, length-position)
+			padded := make([]byte, located.offset+count)
+			copy(padded, decidePrefix(context, located.source.encoded, located.offset+count))
+			parts, position = append(parts, string(padded[located.offset:])), position+count
+			continue
+		}
 		c, start, count := stored.locateByte(position)
 		variant := decideCase(context, len(c.variants), func(index int) condition { return c.conditions[index] })
 		parts, position = append(parts, c.variants[variant][start:start+count]), position+count
@@ -124,8 +139,18 @@ func (r contentReader) ReadPiece(context task.Context, offset, length int64) (st
 	return strings.Join(parts, ""), nil
 }
 
+// decidePrefix returns up to length leading bytes of d in the current run, without the cells of those bytes.
+func decidePrefix(context task.Context, d *encodedData, length int64) (content []byte) {
+	for index := 0; index < len(d.segments) && int64(len(content)) < length; index++ {
+		if current := d.segments[index]; decideCondition(context, current.condition) {
+			content = append(content, current.content...)
+		}
+	}
+	return content[:min(length, int64(len(content)))]
+}
+
 func (r contentReader) ReadRange(context task.Context, offset, length int64) (string, error) {
-	available := max(0, decideSize(context, r.content.length)-offset)
+	available := max(0, r.decideLength(context)-offset)
 	if length < 0 || length > available {
 		length = available
 	}
