@@ -165,10 +165,10 @@ func TestLongReadsHaveTheResultsOfTheirImages(t *testing.T) {
 		recorded.Events = append(recorded.Events, tracetest.NewSingleServer("", nil, []trace.Event{{Op: trace.Syncfs}, [...]trace.Event{
 			{Op: trace.Truncate, Path: "/a", Offset: random.Int64N(4) * trace.PageSize},
 			{Op: trace.Write, Path: "/a", Offset: random.Int64N(2 * fileSectorCount * sectorSize), Data: []byte("late")},
-		}[seed%2]}).Events...)
+		}[seed%2], {Op: trace.Write, Path: "/a", Data: slices.Repeat([]byte("n"), int(seed%3)*fileSectorCount*sectorSize/2)}}).Events...)
 		graph, offset := testutil.RequireValue(persistence.Build(recorded))(t), random.Int64N(fileSectorCount*sectorSize)
 		readRange := func(context task.Context, _ string) error {
-			if !context.HasExecutedAny(sync) {
+			if !context.HasExecutedAny(sync) || context.HasExecutedAny(sync+2) { // The last write makes the content an earlier version.
 				return nil
 			}
 			buffer := make([]byte, 10*sectorSize)

@@ -10,7 +10,7 @@ func NewImplication(condition guard.Guard) *Implication {
 	return &Implication{partition{guards: []guard.Guard{guard.True, condition}, isImplication: true}}
 }
 
-// IsImplied reports whether the literals of the current path imply the condition. It never branches, and gives each run that
+// IsImplied reports whether the current path implies the condition. It never branches, and gives each run that
 // replays the path the same answer. The answer false proves nothing.
 func (e *Engine) IsImplied(implication *Implication) bool {
 	return e.chooseAlternative(&implication.partition) == 1
@@ -23,7 +23,7 @@ func (e *Engine) pushImplication(p *partition) {
 	case e.guide != nil:
 	case count > 0 && !e.assumeDeferred(&e.decisions[count-1]):
 		condition = guard.False
-	case e.solver.IsKnownTrue(p.guards[1]):
+	case e.solver.IsKnownTrue(p.guards[1]) || e.solver.Solve(p.guards[1].Not(), pruningStepBudget, nil) == guard.Unsatisfiable:
 		answer = 1
 	}
 	e.alternatives = append(e.alternatives, answer)

@@ -274,11 +274,18 @@ func (r *resolver) readAt(c *content, buffer []byte, offset int64) int {
 	r.engine.RecordRead(&c.version)
 	base, local := c.getLocalBase()
 	position, end := offset, offset+int64(len(buffer))
-	for isFirstWholeSector := true; position < end; {
-		if isFirstWholeSector && position%c.sectorSize == 0 {
-			isFirstWholeSector = false
-			position += int64(r.readFinalSectors(c, buffer[position-offset:], position))
-			continue
+	// The first whole sector tries the last version of the range. After that sector, the rest tries the version that it has shown.
+	for attemptCount := 0; position < end; {
+		if attemptCount < 2 && position%c.sectorSize == 0 {
+			endRank := persistence.Node(persistence.MaxNodeCount)
+			if attemptCount > 0 {
+				endRank = c.findNextWrite(position-c.sectorSize, r.latestRead.Data)
+			}
+			attemptCount++
+			if length := r.readVersion(c, buffer[position-offset:], position, endRank); length > 0 {
+				position, attemptCount = position+int64(length), 2
+				continue
+			}
 		}
 		x := extent{position, min(end, position-position%c.sectorSize+c.sectorSize)}
 		r.latestRead.Data = editBytes(r.readExtent(base, x), local, x)

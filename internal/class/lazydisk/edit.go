@@ -140,9 +140,9 @@ type editLog struct {
 	size    *branch.Variable[int64]
 	extents map[extent]*branch.Variable[string]
 	// lengths and storedBytes replace extents in a long history.
-	lengths     map[extent]*branch.Variable[int64]
-	storedBytes map[extent]*branch.Variable[string]
-	finalRanges map[extent]*finalRange
+	lengths      map[extent]*branch.Variable[int64]
+	storedBytes  map[extent]*branch.Variable[string]
+	storedRanges map[rangeVersion]*storedRange
 	// latestBytes is nil or the element of extents for latestExtent, which the next run usually reads again.
 	latestExtent extent
 	latestBytes  *branch.Variable[string]
@@ -185,7 +185,7 @@ func (l *editLog) Commit(table *guard.Table, condition guard.Guard) {
 	if len(keys) == 0 {
 		return
 	}
-	l.size, l.extents, l.lengths, l.finalRanges, l.latestBytes, l.snapshot = nil, nil, nil, nil, nil, nil
+	l.size, l.extents, l.lengths, l.storedRanges, l.latestBytes, l.snapshot = nil, nil, nil, nil, nil, nil
 	layer := &editLayer{isTrimOnly: true, written: extent{wholeFile.end, 0}, unions: []guard.Guard{guard.False}}
 	for index, key := range keys {
 		layer.groups = append(layer.groups, editGroup{sequences[key], guards[index]})
