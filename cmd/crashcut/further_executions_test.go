@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -123,6 +122,7 @@ def check(io):
 `
 	w := newWorkspace(t)
 	w.writeFile("input.star", source)
-	w.requireText(w.runCommand(5, "check", "input.star").stdout, "never marks that label")
-	testutil.ExpectKnownBug(t, "a label that run does not spell out counts as misspelled", errors.New("the job ends with an error"))
+	w.runCommand(0, "check", "input.star")
+	w.writeFile("input.star", source+`    io.reached("owner" + "c")`)
+	w.requireText(w.runCommand(5, "check", "input.star").stdout, `io.reached("ownerc") is never true`)
 }

@@ -3,6 +3,8 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"go.starlark.net/starlark"
@@ -14,10 +16,10 @@ import (
 // usageLog records the evidence that a check does not do what its author expects.
 type usageLog struct {
 	mutex sync.Mutex
-	// scriptError describes the first mistake that no other task can excuse, and labelError the first misspelled label.
-	scriptError, labelError error
-	// firstLabelError describes the first label that no schedule marks.
-	firstLabelError error
+	// scriptError describes the first mistake that no other task can excuse.
+	scriptError error
+	// misspelled has the labels without an excuse, and unmarked also those that continue a series.
+	misspelled, unmarked map[string]error
 	// findExcuse tests an unmarked label, under mutex. If it is nil, no label is an error.
 	findExcuse func(label string) labelExcuse
 	// isTested holds the arguments of findExcuse.
@@ -48,16 +50,16 @@ func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.hasMarkedLabel = u.hasMarkedLabel || isMarked
-	if isMarked || u.findExcuse == nil || u.labelError != nil || u.isTested[label] {
+	if isMarked || u.findExcuse == nil || u.isTested[label] {
 		return
 	}
 	u.isTested[label] = true
 	err := fmt.Errorf("%s: io.reached(%q) is never true: the workload never marks that label", source, label)
 	switch u.findExcuse(label) {
 	case noExcuse:
-		u.labelError, u.firstLabelError = err, cmp.Or(u.firstLabelError, err)
+		u.misspelled[label], u.unmarked[label] = err, err
 	case continuesSeries:
-		u.firstLabelError = cmp.Or(u.firstLabelError, err)
+		u.unmarked[label] = err
 	case markedInRace:
 	}
 }
@@ -66,12 +68,12 @@ func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 func (u *usageLog) validateUsage() error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	labelError := u.firstLabelError
+	labelErrors := u.unmarked
 	if u.hasMarkedLabel {
-		labelError = u.labelError
+		labelErrors = u.misspelled
 	}
-	if u.scriptError != nil || labelError == nil {
+	if u.scriptError != nil || len(labelErrors) == 0 {
 		return u.scriptError
 	}
-	return task.VacuousCheckError{Cause: labelError}
+	return task.VacuousCheckError{Cause: labelErrors[slices.Min(slices.Collect(maps.Keys(labelErrors)))], LabelErrors: maps.Clone(labelErrors)}
 }

@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// errorSearchBudget is the number of events after which a program that has failed in every schedule so far is invalid.
+// errorSearchBudget is the number of events after which a mistake that every schedule so far has makes a program invalid.
 const errorSearchBudget = 250_000
 
 func hasRankError(t *Trace) bool {
@@ -42,18 +42,25 @@ func recordFirstError(ctx context.Context, job Job, firstErr error) (*Trace, *pr
 
 // searchOutcomes reports whether the search finds a class without an error of a rank, and one with an error.
 func searchOutcomes(ctx context.Context, job Job) (canSucceed, canFail bool) {
-	recorder, search, outcomes := job.NewClassRecorder(job.startServers), schedule.NewSearch(job.Seed), map[bool]bool{}
-	for eventCount, tasks := 0, search.TakeTasks(); len(tasks) > 0 && len(outcomes) < 2 && eventCount < errorSearchBudget; {
-		class, err := recorder.RecordClass(ctx, tasks[0])
-		if err != nil {
-			return false, false
+	outcomes := map[bool]bool{}
+	err := job.NewClassRecorder(job.startServers).VisitClasses(ctx, func(recorded *Trace) bool {
+		outcomes[hasRankError(recorded)] = true
+		return len(outcomes) < 2
+	})
+	return err == nil && outcomes[false], outcomes[true]
+}
+
+// VisitClasses calls visit with the trace of each class until it returns false, or for errorSearchBudget events.
+func (c *ClassRecorder) VisitClasses(ctx context.Context, visit func(*Trace) bool) error {
+	search := schedule.NewSearch(c.job.Seed)
+	for eventCount, tasks := 0, search.TakeTasks(); len(tasks) > 0 && eventCount < errorSearchBudget; {
+		class, err := c.RecordClass(ctx, tasks[0])
+		if err != nil || search.AddResult(class.Result) && !visit(class.Trace) {
+			return err
 		}
-		if eventCount += len(class.Trace.Setup) + len(class.Trace.Events); search.AddResult(class.Result) {
-			outcomes[hasRankError(class.Trace)] = true
-		}
-		if tasks = tasks[1:]; len(tasks) == 0 {
+		if eventCount, tasks = eventCount+len(class.Trace.Setup)+len(class.Trace.Events), tasks[1:]; len(tasks) == 0 {
 			tasks = search.TakeTasks()
 		}
 	}
-	return outcomes[false], outcomes[true]
+	return nil
 }

@@ -1,11 +1,16 @@
 package target
 
 import (
+	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // exploration is the classes that a request has found. The zero value has none.
@@ -23,7 +28,8 @@ func (s *service) validateOracle(explored exploration) error {
 			continue
 		}
 		err := phase.Validate()
-		if _, isVacuous := errors.AsType[task.VacuousCheckError](err); err != nil && !isVacuous {
+		vacuous, isVacuous := errors.AsType[task.VacuousCheckError](err)
+		if err != nil && !isVacuous {
 			return err
 		}
 		if err == nil || s.hasOracleFailed {
@@ -33,7 +39,7 @@ func (s *service) validateOracle(explored exploration) error {
 			continue
 		}
 		if explored.isWhole {
-			return err
+			return s.findUnmarkedLabel(vacuous)
 		}
 		table := guard.NewTable(s.graph)
 		result, err := explore.FindClasses(table, s.program, explore.Options{})
@@ -43,4 +49,38 @@ func (s *service) validateOracle(explored exploration) error {
 		return s.validateOracle(exploration{table, result, true})
 	}
 	return nil
+}
+
+// labelSearch is a record.Selector that only deletes the labels which a class marks.
+type labelSearch struct {
+	record.Selector
+	labels []string
+}
+
+func (l *labelSearch) SelectSchedules(ctx context.Context, recorder *record.ClassRecorder) (record.Selection, error) {
+	return record.Selection{IsDeferred: true}, recorder.VisitClasses(ctx, func(recorded *Trace) bool {
+		for index := range recorded.Events {
+			if event := &recorded.Events[index]; event.Op == trace.Mark && !event.IsRankError() {
+				l.labels = slices.DeleteFunc(l.labels, func(label string) bool { return label == event.Name })
+			}
+		}
+		return len(l.labels) > 0
+	})
+}
+
+// findUnmarkedLabel returns the error of a label that no schedule marks, or nil.
+func (s *service) findUnmarkedLabel(vacuous task.VacuousCheckError) error {
+	if len(vacuous.LabelErrors) == 0 {
+		return vacuous
+	}
+	first, search := s.graph.Trace, &labelSearch{labels: slices.Sorted(maps.Keys(vacuous.LabelErrors))}
+	if s.definition.RecordWorkload != nil && s.definition.BuildClientPhases != nil && first.Execution.HasContractVerdict() {
+		stage := record.Stage{NewSelector: func(*Trace) record.Selector { return search }, OnlySelects: true}
+		// After an error, the labels stay unmarked.
+		_, _ = s.definition.RecordWorkload(record.WithStage(context.Background(), stage), first.Workload, first.Servers)
+	}
+	if len(search.labels) == 0 {
+		return nil
+	}
+	return vacuous.LabelErrors[search.labels[0]]
 }

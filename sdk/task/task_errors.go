@@ -1,7 +1,11 @@
 package task
 
 // VacuousCheckError is a result of Phase.Validate that counts only if no state fails in the phase's layer.
-type VacuousCheckError struct{ Cause error }
+type VacuousCheckError struct {
+	Cause error
+	// LabelErrors, unless empty, has the Cause for each label that the execution lacks. It counts only if no schedule marks one.
+	LabelErrors map[string]error
+}
 
 func (e VacuousCheckError) Error() string { return e.Cause.Error() }
 

@@ -228,17 +228,18 @@ func (p *Progress) refillQueue(runBudget int64) {
 	hasVerdict := bound.PreemptionCount >= 1 || p.HasStorageFailure ||
 		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
 		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
-	if hasVerdict && p.Work/searchWorkPerRun > runBudget-runBudget/4 {
-		p.Search.BeginSampling()
-	} else if p.Search.IsDeepening && p.Work/searchWorkPerRun > runBudget {
+	remainingRuns := runBudget - p.Work/searchWorkPerRun
+	// The last quarter of the budget goes to samples, unless the unbounded search may still end the job.
+	p.Search.IsSampling = (hasVerdict || p.Search.IsDeepening) && remainingRuns >= 0 && remainingRuns < runBudget/4
+	if p.Search.IsDeepening && remainingRuns < 0 {
 		p.Search.Lead = 0 // Only one preemption is still required, so the unbounded search gets no further turn.
 	}
 	if p.Work/requiredWorkPerRun > runBudget {
 		return
 	}
-	if !p.IsSearchAborted && (!hasVerdict || p.Work/searchWorkPerRun <= runBudget) {
-		if p.Search.RoundLimit = 0; hasVerdict { // A round of costly classes would exceed the budget many times.
-			p.Search.RoundLimit = int(1 + (runBudget-p.Work/searchWorkPerRun)/(1+p.Work/searchWorkPerRun/int64(1+p.TaskCount)))
+	if !p.IsSearchAborted && (!hasVerdict || remainingRuns >= 0) {
+		if p.Search.RoundLimit = 0; hasVerdict || p.Search.IsSampling { // A round of costly classes would exceed the budget many times.
+			p.Search.RoundLimit = int(1 + remainingRuns/(1+p.Work/searchWorkPerRun/int64(1+p.TaskCount)))
 		}
 		for _, task := range p.Search.TakeTasks() {
 			p.Queue, p.TaskCount = append(p.Queue, Item{Task: task, UsesGuarantees: p.HasLatentLimit}), p.TaskCount+1

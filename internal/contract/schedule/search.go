@@ -33,8 +33,9 @@ type Search struct {
 	// IsDeepening is whether the bounded search has begun.
 	IsDeepening bool
 	// StepCount and SiteCounts have the highest values in the Result of a class.
-	StepCount   int
-	SiteCounts  map[uint64]int
+	StepCount  int
+	SiteCounts map[uint64]int
+	// IsSampling makes TakeTasks return random priority schedules, which leave the bound as it is, until a restart.
 	IsSampling  bool
 	SampleCount uint64
 	// RoundLimit, unless 0, lowers roundSize.
@@ -76,7 +77,7 @@ type Bound struct {
 	PreemptionCount int
 }
 
-// NewSearch returns a search that has explored nothing. seed affects only the tasks after BeginSampling.
+// NewSearch returns a search that has explored nothing. seed affects only the samples.
 func NewSearch(seed uint64) *Search {
 	s := &Search{Seed: seed, Classes: map[Hash]bool{}, Loops: map[uint64]Loop{}, SiteCounts: map[uint64]int{}}
 	s.resetFrontier()
@@ -128,9 +129,6 @@ func (s *Search) findOpenLevel() int {
 	}
 	return index
 }
-
-// BeginSampling makes TakeTasks return random priority schedules, which leave the bound as it is, until a restart.
-func (s *Search) BeginSampling() { s.IsSampling = true }
 
 // TakeTasks returns tasks that can run in any order, or none if the search is complete. AddResult must have been
 // called for each earlier task.

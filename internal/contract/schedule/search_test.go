@@ -179,7 +179,7 @@ func TestSamplesFindAnOutcomeBeyondTheBound(t *testing.T) {
 			search.AddResult(result)
 			isFound = isFound || final.writes[0] == expected
 		}
-		search.BeginSampling()
+		search.IsSampling = true
 	}
 	if bound := search.GetBound(); !isFound || bound != (Bound{PreemptionCount: -1}) {
 		t.Errorf("isFound is %v with %+v, expected the order with 4 preemptions and no bound", isFound, bound)
@@ -188,7 +188,7 @@ func TestSamplesFindAnOutcomeBeyondTheBound(t *testing.T) {
 
 func TestRestartDuringSamplingResumesTheSystematicSearch(t *testing.T) {
 	search := NewSearch(0)
-	search.BeginSampling()
+	search.IsSampling = true
 	search.RequireExactClasses()
 	if tasks := search.TakeTasks(); len(tasks) != 1 || tasks[0].Sample != nil {
 		t.Errorf("TakeTasks returned %d tasks, expected the first one of the systematic search", len(tasks))
