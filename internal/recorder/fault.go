@@ -29,8 +29,13 @@ const (
 	AllKinds      = ServerRestart + "," + IOError + "," + RankKill
 )
 
-// The kinds of variants. In a ServerLoss, a crash also destroys a server's disk. A PausedRestart has a Pause.
-const ServerLoss, PausedRestart = "server-loss", "paused-restart"
+// The kinds of variants.
+const (
+	// ServerLoss means that a crash also destroys a server's disk.
+	ServerLoss = "server-loss"
+	// PausedRestart is a ServerRestart with a Pause.
+	PausedRestart = "paused-restart"
+)
 
 // Fault is one fault at one position of the baseline. The zero value is none.
 type Fault struct {
@@ -108,8 +113,11 @@ type FaultList struct {
 	IsBounded bool
 }
 
-// ListFaults returns the faults of the given kinds.
+// ListFaults returns the faults of the given kinds. A ServerLoss, which has no other fault, is the first.
 func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error) {
+	if slices.Contains(kinds, ServerRestart) && len(baseline.ExpendableServers) > 0 {
+		list.Faults = append(list.Faults, Fault{Kind: ServerLoss})
+	}
 	if slices.Contains(kinds, IOError) {
 		hasWritten := map[int]bool{}
 		for position, call := range baseline.DiskCalls {
@@ -122,9 +130,6 @@ func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error)
 	}
 	if slices.Contains(kinds, ServerRestart) && len(baseline.SendCounts) > 1 {
 		list.addLostResponses(baseline.Trace)
-	}
-	if slices.Contains(kinds, ServerRestart) && len(baseline.ExpendableServers) > 0 {
-		list.Faults = append(list.Faults, Fault{Kind: ServerLoss})
 	}
 	for rank := 0; slices.Contains(kinds, RankKill) && rank < len(baseline.SendCounts); rank++ {
 		for position := range baseline.SendCounts[rank] {

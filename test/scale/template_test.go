@@ -177,7 +177,10 @@ func TestLongReadsHaveTheResultsOfTheirImages(t *testing.T) {
 		}
 		program := task.Program{Oracle: []task.Phase{{Name: "read", Keys: []string{""}, Run: readRange}}}
 		explored := exploreProgram(t, graph, program, 1, func(failure task.Failure) string { return fsview.HashString(failure.Damage) })
-		explored.compareWithImages(t, listPairs(graph, 1, 0))
+		synced := graph.NewSet()
+		synced.Add(graph.GetEventNode(sync + 1))
+		graph.CloseDownward(synced)
+		explored.compareWithImages(t, append(listPairs(graph, 1, 0), synced))
 	}
 }
 
