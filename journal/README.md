@@ -56,6 +56,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [Recording background work and calls between servers](background-work.md)
 - [Designs that defer writes](write-back-designs.md)
 - [Faults while the job continues](fault-search.md)
+- [The cost of the file system's layer](file-system-layer-cost.md)
 - [Bugs written without sight of the fault search](blind-fault-bugs.md)
 - [Mirrors and lost servers](redundancy.md)
 - [Suites](suites.md)

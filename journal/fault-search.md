@@ -55,6 +55,22 @@ So the cost is quadratic in the length of a workload, and the suites use short o
 The quick suite has 116 workloads with 22,876 faults. They took 224 core-seconds on a loaded machine
 (`go test ./test/mutants -run SurvivesEveryFault -fault-suite quick -v`).
 
+## A second condition
+
+Five of twenty blind bugs passed, because each needs something beside its fault.
+
+| missed | needs | change |
+|---|---|---|
+| an unsynced boot verifier | the loss of what the start has written, which the setup had synced | a script without `setup` syncs nothing, and a restart can lose those calls |
+| two bugs of mirrors | the fault, and then a crash that destroys a server | the loss is a variant of each execution. It is evaluated alone first, or its bugs would be attributed to every fault |
+| two races with the repair | one rank waits at a message while another completes a call | a restart that follows a response is repeated with each pause in the rank's next two calls |
+
+Pauses at all later requests took 145 core-seconds on one checkpoint workload, with 5,622 executions. A pause counts from the server's last
+event, because a restart before the next request would otherwise come after the request that it must overtake.
+
+A rank whose first call follows a restart reads what has survived, without an error. That breaks no contract, which covers synced data: no
+message orders the lost write before that call, and a barrier passes the verifier on.
+
 ## Go programs
 
 Workers cannot start a program, so `record` stores an execution per fault. A program with its own check enters its sandbox each time:
@@ -66,3 +82,5 @@ Dropping the pages at once passes a server that reads its data back after the er
 Keeping them readable passes one that rewrites them from the cache. Linux can do either, so each sync after a write has both executions. The disk and
 the trace get the durable content in both, and in the second an overlay serves the reads until a write makes the page dirty again. A model in which a later sync
 does not force the earlier writes was rejected: every engine relies on one forcing event per micro-operation.
+Those with a failed write were unexplorable, because no crash had the preimage of the stored checksum. It now comes from the failed call.
+A record that several calls write, of which the last never starts, still has none.

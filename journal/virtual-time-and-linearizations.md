@@ -25,6 +25,5 @@ enumerates no orders. `TestDataRacesMatchEnumeratedLinearizations` does enumerat
 
 ## What failed: one order per sector under `causal`
 
-A search over the prefixes of a sector's linearizations fixed the three seeds of `TestCausalOracleRequiresOneOrderPerSector`.
-It is not in the product. It rejected a state that the reference accepts in 1 of 700 random races, and a build with it
-did not finish 6 ranks that create and write one sector in 20 CPU seconds, where the release takes 8.
+A search over the prefixes of a sector's linearizations rejected a state that the reference accepts in 1 of 700 random races, and did not
+finish 6 ranks that create and write one sector in 20 CPU seconds. [The fix](bugs/causal-order-within-sector.md) selects writers instead of orders.

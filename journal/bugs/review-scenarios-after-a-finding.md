@@ -9,3 +9,5 @@ Found by the independent review of 0f8e7ff. With that finding accepted, a second
 - Rejected: reporting those failures as findings. In the mutants' test, 18 findings had such a failure beside them, each from the same bug.
 - Cost: such a bug, if accepted, gives `UNKNOWN` until it is fixed. A failing job runs the scenarios that a passing one runs.
 - Test: `TestScenariosContinueAfterAFindingOfTheirLayer`.
+- Tried again, after first crashes began to shrink to a stop of idle servers: 18 mutants of one bug then had 2 to 6 findings. So
+  `TestScenarioThatFailsBesideAFindingHasAVerdict` is still expected to fail. A fix needs findings that a client shows only once the others are accepted.
