@@ -100,9 +100,6 @@ func executeClassUnit(
 }
 
 func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
-	if u.spec.Options.SkipCounting {
-		return job.Result{}, nil
-	}
 	precount, subproblemCount := tally.PrecountTotal(u.graph)
 	u.summary.Statistics.SubproblemCount += subproblemCount
 	return u.storeOutput(shardResult{Precount: &precount})

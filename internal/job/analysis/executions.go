@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -28,6 +29,8 @@ type executionArguments struct {
 	FindingIDs map[string]string
 	// DeferredResult, unless zero, is the blob that has the unit's result.
 	DeferredResult digest.Hash
+	// IncludesNext means that the first unit of this execution also stands for that of the next.
+	IncludesNext bool
 }
 
 func (a executionArguments) wrapUnit(unit job.Unit) job.Unit {
@@ -38,6 +41,22 @@ func (a executionArguments) wrapUnit(unit job.Unit) job.Unit {
 func listExecutionUnits(traceHash digest.Hash, count int) (units []job.Unit) {
 	for index := range count {
 		units = append(units, executionArguments{Index: index, Trace: traceHash}.wrapUnit(job.Unit{}))
+	}
+	return units
+}
+
+// Two further executions below pairedExecutionCost take about as long as the first, which also has the scenarios.
+const pairedExecutionCost = 6000
+
+// listStoredExecutionUnits is listExecutionUnits with one unit for each two small further executions of stored.
+func listStoredExecutionUnits(traceHash digest.Hash, stored recording.StoredTrace) (units []job.Unit) {
+	if stored.ExecutionCost == 0 || stored.ExecutionCost >= pairedExecutionCost {
+		return listExecutionUnits(traceHash, stored.ExecutionCount)
+	}
+	units = listExecutionUnits(traceHash, min(1, stored.ExecutionCount))
+	for index := 1; index < stored.ExecutionCount; index += 2 {
+		arguments := executionArguments{Index: index, Trace: traceHash, IncludesNext: index+1 < stored.ExecutionCount}
+		units = append(units, executionKind.NewUnit(arguments, traceHash))
 	}
 	return units
 }
@@ -83,6 +102,23 @@ func OpenExecution(ctx context.Context, spec job.Spec, environment job.Environme
 }
 
 func executeExecutionUnit(
+	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments executionArguments,
+) (job.Result, error) {
+	result, err := executeWrappedUnit(ctx, spec, unit, environment, arguments)
+	if err != nil || !arguments.IncludesNext || result.Error != "" {
+		return result, err
+	}
+	next := executionArguments{Index: arguments.Index + 1, Trace: arguments.Trace}
+	if len(result.Children)+len(result.Subtrees)+len(result.Outputs) > 0 || result.Join != nil || result.FinalJoin != nil {
+		result.AddIndependentSubtrees(job.Subtree{Children: []job.Unit{next.wrapUnit(job.Unit{})}})
+		return result, nil
+	}
+	added, err := executeWrappedUnit(ctx, spec, unit, environment, next)
+	added.Summary.Merge(result.Summary)
+	return added, err
+}
+
+func executeWrappedUnit(
 	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments executionArguments,
 ) (job.Result, error) {
 	if !arguments.DeferredResult.IsZero() {

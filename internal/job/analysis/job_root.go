@@ -91,6 +91,6 @@ func startTrace(result *job.Result, spec job.Spec, stored recording.StoredTrace)
 	case stored.ExecutionCount == 1:
 		result.Children = []job.Unit{{}}
 	default:
-		result.Children = listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
+		result.Children = listStoredExecutionUnits(digest.Hash{}, stored)
 	}
 }

@@ -40,14 +40,13 @@ func isFirstUnit(unit job.Unit) bool {
 		return isFirstUnit(job.Unit{Payload: trial.Payload})
 	}
 	execution, err := executionKind.DecodeArguments(unit)
-	return err == nil && len(execution.Payload) == 0 && execution.DeferredResult.IsZero()
+	return err == nil && len(execution.Payload) == 0 && execution.DeferredResult.IsZero() && !execution.IncludesNext
 }
 
-// planFirstUnit replaces the only first unit among the children of result by its own children, if it does no other work.
+// planFirstUnit replaces the earliest first unit among the children of result by its own children, if it does no other work.
 func planFirstUnit(ctx context.Context, spec job.Spec, environment job.Environment, result *job.Result) {
 	index := slices.IndexFunc(result.Children, isFirstUnit)
-	if index < 0 || slices.ContainsFunc(result.Children[index+1:], isFirstUnit) || recording.NeedsAllExecutions(spec) ||
-		!spec.Continuation.IsZero() {
+	if index < 0 || recording.NeedsAllExecutions(spec) || !spec.Continuation.IsZero() {
 		return
 	}
 	if recorded := result.Summary.Recording; recorded != nil {

@@ -32,9 +32,12 @@ func hasCostlyReplays(graph *persistence.Graph) bool {
 	return size > costlyImageSize || size*parsingCostFactor > costlyImageSize && script.MayParseFiles(graph.Trace.Workload)
 }
 
+// Below costlyTotalRankCount, the total takes less time than the start of a unit.
+const costlyTotalRankCount = 24
+
 // listConcurrentUnits returns the units that run beside the shards of a large execution.
 func (u *classUnit) listConcurrentUnits() (units []job.Unit) {
-	if !u.spec.Options.SkipCounting {
+	if t := u.graph.Trace; !u.spec.Options.SkipCounting && len(t.Processes)-len(t.Servers) >= costlyTotalRankCount {
 		units = append(units, totalKind.NewUnit(struct{}{}))
 	}
 	for index := range u.countScenarioShards() {

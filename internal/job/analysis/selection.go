@@ -64,7 +64,7 @@ func startDeferredTrace(result *job.Result, stored recording.StoredTrace, hasSto
 		})
 		result.Summary.AddCoverage(finding.ListScheduleCoverage(stored.First)...)
 	}
-	result.Children = append(result.Children, listExecutionUnits(stored.Hash, stored.ExecutionCount)...)
+	result.Children = append(result.Children, listStoredExecutionUnits(stored.Hash, stored)...)
 }
 
 func executeSelectionUnit(

@@ -68,6 +68,8 @@ type StoredTrace struct {
 	Hash           digest.Hash
 	ExecutionCount int
 	First          sdktrace.Execution
+	// ExecutionCost is the cost of the first execution, or 0 if it is unknown.
+	ExecutionCost int64
 }
 
 // RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error.
@@ -99,10 +101,10 @@ func StoreTrace(ctx context.Context, spec job.Spec, environment job.Environment,
 		result.Error = "the target wrote no trace with its own hash; it is not a target, or it was replaced"
 		return StoredTrace{}, nil //nolint:nilerr // No retry corrects the target.
 	}
-	recorded := result.Summary.Recording
-	recorded.Cost, recorded.FirstDigest = measureCost(first)*int64(header.ExecutionCount), hashEvents(first)
+	recorded, cost := result.Summary.Recording, measureCost(first)
+	recorded.Cost, recorded.FirstDigest = cost*int64(header.ExecutionCount), hashEvents(first)
 	recorded.Trace, err = environment.PutBlob(ctx, content)
-	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution}, err
+	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution, cost}, err
 }
 
 // hashEvents returns a hash of what the numbers in a crash of recorded refer to.
