@@ -85,6 +85,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [Joins that wait for their own subtree](unit-tree.md)
 - [Dividing an exploration by its work](work-splitting.md)
 - [Recording on the workers](script-jobs.md)
+- [The critical path of a night](critical-path.md)
 - [Local runs: order, stopping and resuming](local-runs.md)
 - [A machine's condition is no verdict](machine-conditions.md)
 - [The sandbox](sandbox.md)

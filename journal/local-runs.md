@@ -8,6 +8,10 @@ the cost: with one long correct job and one short broken job, `--fail-fast` had 
 had the unit described below, so the two causes were not measured apart. The pool now takes one unit of each job in
 turn, the most costly job first. All root units, which hold the class engine's findings, run before any other.
 
+The cluster's order later replaced that: the most costly job first, in rounds of 256 units. A small job then waited for up to 256 units of each larger
+one. Now half of the cores take the job that has used the least processor time, in steps of 2 s, and the other half keep that order, so long paths still
+start early. The wall time of a batch was not compared.
+
 ## Stopping
 The first version cancelled the context and waited for the running units. With `--engine explicit --state-budget
 1000000000 --timeout 1s`, the command was still planning its sample after 20 s, because that loop does not read the
