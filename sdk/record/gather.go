@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -58,23 +59,20 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	return current.values, nil
 }
 
-// decodedGather is the last result of DecodeGathered, a slice, with the address of its first message.
+// decodedGather is the last argument of DecodeGathered, with its result.
 type decodedGather struct {
-	firstMessage *[]byte
-	values       any
+	messages [][]byte
+	values   any
 }
 
 // DecodeGathered applies wire.Decode to each message of a result of AllGather. The ranks of one process share the values,
 // so the caller must not change them.
 func DecodeGathered[T any](rank Rank, messages [][]byte) ([]T, error) {
-	if len(messages) == 0 {
-		return nil, nil
-	}
 	last := &decodedGather{}
 	if traced, isTraced := rank.(*tracedRank); isTraced {
 		last = &traced.recorder.decodedGather
 	}
-	if values, hasType := last.values.([]T); hasType && last.firstMessage == &messages[0] && len(values) == len(messages) {
+	if values, hasType := last.values.([]T); hasType && slices.EqualFunc(last.messages, messages, bytes.Equal) {
 		return values, nil
 	}
 	values := make([]T, len(messages))
@@ -83,7 +81,7 @@ func DecodeGathered[T any](rank Rank, messages [][]byte) ([]T, error) {
 			return nil, err
 		}
 	}
-	*last = decodedGather{&messages[0], values}
+	*last = decodedGather{messages, values}
 	return values, nil
 }
 

@@ -27,6 +27,8 @@ type change struct {
 	mayBeSubsumed bool
 	// isOptional marks Data that a concurrent write may have overwritten. Nothing forces it.
 	isOptional bool
+	// isListed is set only during addPredecessors, for the predecessors of its receiver.
+	isListed bool
 
 	// node stands for the change in the graph.
 	node persistence.Node
@@ -54,10 +56,16 @@ func (c *change) isForcedBefore(later *call) bool {
 
 // addPredecessors makes c persist only if all of earlier do. It omits the edges that the syncs imply.
 func (c *change) addPredecessors(earlier ...*change) {
+	for _, other := range c.predecessors {
+		other.isListed = true
+	}
 	for _, other := range earlier {
-		if other != nil && other != c && !other.isForcedBefore(c.call) && !slices.Contains(c.predecessors, other) {
-			c.predecessors = append(c.predecessors, other)
+		if other != nil && other != c && !other.isListed && !other.isForcedBefore(c.call) {
+			c.predecessors, other.isListed = append(c.predecessors, other), true
 		}
+	}
+	for _, other := range c.predecessors {
+		other.isListed = false
 	}
 }
 

@@ -126,10 +126,12 @@ func (d *directory) appendToJournal(id uint64, added *change) {
 		index, d.journal = len(d.journal), append(d.journal, nil)
 	}
 	if own := d.journal[index]; !added.mayBeSubsumed {
+		var latest []*change
 		for _, changes := range d.journal {
 			count := sort.Search(len(changes), func(i int) bool { return !changes[i].call.precedesCall(added.call) })
-			added.addPredecessors(listLatestChanges(changes[:count])...)
+			latest = append(latest, listLatestChanges(changes[:count])...)
 		}
+		added.addPredecessors(latest...)
 		if len(own) > 0 && !own[len(own)-1].mayBeSubsumed {
 			previous := own[len(own)-1]
 			added.predecessors = slices.DeleteFunc(added.predecessors, func(c *change) bool {
