@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // A step of the interpreter can copy or allocate any number of bytes, so the step limit does not end a loop that grows
 // a value. The limits are variables so that a test can lower them.
 var (
-	// maximumHeapBytes is twice the data that a trace can hold.
+	// maximumHeapBytes is in addition to memoryMonitor.dataBytes.
 	maximumHeapBytes uint64 = 8 << 30
 	// maximumAllocatedBytes applies between two calls of io methods.
 	maximumAllocatedBytes uint64 = 32 << 30
@@ -26,6 +28,8 @@ type memoryMonitor struct {
 	runningThread atomic.Pointer[starlark.Thread]
 	// hasResumed is whether runningThread was set since the last poll.
 	hasResumed atomic.Bool
+	// dataBytes counts the data of write and checkpoint calls, which the traces of this and the earlier executions retain.
+	dataBytes atomic.Int64
 
 	mutex       sync.Mutex
 	threadCount int
@@ -61,6 +65,15 @@ func (m *memoryMonitor) resumeThread(thread *starlark.Thread) {
 	m.hasResumed.Store(true)
 }
 
+// addData counts the lengths of the arguments of a call.
+func (m *memoryMonitor) addData(positional starlark.Tuple, keywords []starlark.Tuple) {
+	for _, arguments := range append([]starlark.Tuple{positional}, keywords...) {
+		for _, argument := range arguments {
+			m.dataBytes.Add(int64(max(0, starlark.Len(argument))))
+		}
+	}
+}
+
 func (m *memoryMonitor) pollMemory() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
@@ -71,7 +84,7 @@ func (m *memoryMonitor) pollMemory() {
 	}
 	const advice = "check for a loop that does not terminate"
 	switch {
-	case samples[0].Value.Uint64() > m.heapLimit:
+	case samples[0].Value.Uint64() > m.heapLimit+uint64(min(m.dataBytes.Load(), trace.MaxPayloadBytes)):
 		m.runningThread.Load().Cancel(fmt.Sprintf("the recording exceeds the limit of %d MiB of memory; %s", m.heapLimit>>20, advice))
 	case samples[1].Value.Uint64() > m.allocatedBytes+m.allocationLimit:
 		const format = "the script exceeds the limit of %d MiB allocated between two io calls; %s, and use join instead of += on long strings"

@@ -49,6 +49,7 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		IdleDuration: s.IdleDuration,
 		Setup: func(rank record.Rank) error {
 			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}
+			newState.memory.dataBytes.Store(state.memory.dataBytes.Load())
 			defer func() { state = newState }() // Another execution can run while this one pauses.
 			return s.runSetup(ctx, rank, newState)
 		},
@@ -138,6 +139,9 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 			}
 			if tracker, isTracked := thread.Local(trackerKey).(*loopTracker); isTracked {
 				tracker.beginMethod(name)
+			}
+			if name == "write" || name == "checkpoint" {
+				state.memory.addData(positional, keywords)
 			}
 			defer state.memory.resumeThread(thread)
 			result, err := method.(*starlark.Builtin).CallInternal(thread, positional, keywords)

@@ -73,8 +73,8 @@ func (s *snapshotter) addEntry(absolutePath, relativePath string) error {
 		s.addEvent(trace.Event{Op: trace.Symlink, Path: relativePath, Name: target})
 		return err
 	case 0:
-		if info.Size() > persistence.MaxInitialBytes {
-			return fmt.Errorf("%s has more than %d bytes; if recovery does not need it, pass --exclude", absolutePath, int64(persistence.MaxInitialBytes))
+		if info.Size() > trace.MaxEncodedBytes {
+			return fmt.Errorf("%s has more than %d bytes; if recovery does not need it, pass --exclude", absolutePath, int64(trace.MaxEncodedBytes))
 		}
 		data, err := s.readFile(absolutePath)
 		if err != nil {

@@ -11,8 +11,6 @@ const (
 	MaxNodeCount = 1 << 24
 	// MaxEdgeCount limits the edges, and separately the entries of the reachability index.
 	MaxEdgeCount = 1 << 27
-	// MaxInitialBytes limits the sum of the file sizes on the initial disks.
-	MaxInitialBytes = 1 << 32
 )
 
 // Build returns the graph of a trace whose indexes are in range, as trace.Trace.Validate checks.

@@ -159,8 +159,8 @@ func (s *splitter) finishSetup() error {
 	s.isSetup = false
 	var byteCount int64
 	for index := range s.inodes {
-		if byteCount += s.inodes[index].size; byteCount > MaxInitialBytes {
-			return fmt.Errorf("the files of the setup exceed the limit of %d bytes", int64(MaxInitialBytes))
+		if byteCount += s.inodes[index].size; byteCount > trace.MaxPayloadBytes {
+			return fmt.Errorf("the files of the setup exceed the limit of %d bytes", int64(trace.MaxPayloadBytes))
 		}
 	}
 	for index := range s.inodes {

@@ -13,13 +13,8 @@ import (
 // Version is the version of the binary format, which docs/architecture.md describes.
 const Version = 3
 
-// The limits of the binary format, after decompression.
-const (
-	// MaxPayloadBytes limits the memory that the data of writes and calls occupies.
-	MaxPayloadBytes = 1 << 32
-	// MaxRecordBytes limits everything else.
-	MaxRecordBytes = 1 << 30
-)
+// MaxRecordBytes limits everything but the payloads, after decompression.
+const MaxRecordBytes = 1 << 30
 
 const (
 	magic = "CRASHCUT"

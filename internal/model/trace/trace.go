@@ -44,6 +44,7 @@ const (
 	MaxProcessCount   = trace.MaxProcessCount
 	MaxEventCount     = trace.MaxEventCount
 	MaxFileSize       = trace.MaxFileSize
+	MaxPayloadBytes   = trace.MaxPayloadBytes
 	DefaultModel      = trace.DefaultModel
 )
 
