@@ -1,12 +1,9 @@
 package record
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
-
-	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // gather is a collective call in progress. Each rank sends a message to rank 0, which answers all
@@ -57,32 +54,6 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 		return nil, cmp.Or(err, current.err)
 	}
 	return current.values, nil
-}
-
-// decodedGather is the last argument of DecodeGathered, with its result.
-type decodedGather struct {
-	messages [][]byte
-	values   any
-}
-
-// DecodeGathered applies wire.Decode to each message of a result of AllGather. The ranks of one process share the values,
-// so the caller must not change them.
-func DecodeGathered[T any](rank Rank, messages [][]byte) ([]T, error) {
-	last := &decodedGather{}
-	if traced, isTraced := rank.(*tracedRank); isTraced {
-		last = &traced.recorder.decodedGather
-	}
-	if values, hasType := last.values.([]T); hasType && slices.EqualFunc(last.messages, messages, bytes.Equal) {
-		return values, nil
-	}
-	values := make([]T, len(messages))
-	for index, message := range messages {
-		if err := wire.Decode(message, &values[index]); err != nil {
-			return nil, err
-		}
-	}
-	*last = decodedGather{messages, values}
-	return values, nil
 }
 
 func (r *recorder) releaseRanks(finished *gather) error {

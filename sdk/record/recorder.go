@@ -193,8 +193,7 @@ type recorder struct {
 	ranks            []*tracedRank
 	runningRankCount int
 	// gather is the collective call that some ranks have entered, or nil.
-	gather        *gather
-	decodedGather decodedGather
+	gather *gather
 
 	// tasks holds the requests and timers in progress, by ID.
 	tasks        map[int]activeTask
