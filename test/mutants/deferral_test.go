@@ -2,11 +2,14 @@ package mutants
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -56,6 +59,24 @@ func TestDeferredRecordingGivesTheReportOfTheWholeTrace(t *testing.T) {
 		for _, found := range actual.Findings {
 			runCrashcut(t, exitFailed, "replay", filepath.Join(directory, "workload."+found.ID+".witness"))
 		}
+	}
+}
+
+func TestJobOnADeferredTraceSearchesItsSchedules(t *testing.T) {
+	t.Parallel()
+	path := writeWorkload(t, fmt.Sprintf(strings.Replace(deferredScript, "6100", "20", 1), "io.fsync(file)", "pass"))
+	tracePath := strings.TrimSuffix(path, "star") + "trace"
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "stripefs"), "record", "--output", tracePath, path)
+	command.Env = append(command.Environ(), protocol.DeferralVariable+"="+protocol.MustDefer)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if header, err := trace.ReadHeader(tracePath); err != nil || header.ExecutionCount < 2 {
+		t.Fatalf("the trace has %d executions and the error %v, expected those for the file system's layer", header.ExecutionCount, err)
+	}
+	expected, actual := runCheck(t, exitFailed, path)[0], runCheck(t, exitFailed, tracePath)[0]
+	if actual.Statistics = expected.Statistics; !reflect.DeepEqual(actual.Summary, expected.Summary) {
+		t.Errorf("the report of the deferred trace is\n%+v\nexpected\n%+v", actual.Summary, expected.Summary)
 	}
 }
 
