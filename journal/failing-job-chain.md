@@ -78,3 +78,8 @@ a sync tested on a build whose sync is broken.
 
 The first alone halved the time of the assumptions. A first guess of the least crash from the formula's window gained nothing: the time
 was in the watches of earlier classes, not in the number of queries. The reports of 58 other failing jobs are identical, and their cost is unchanged.
+
+## The cross-check of an encoded string
+
+`s99022-040-index_rebuild-stale_index` took 118 core-seconds. Its `restart` writes the JSON of up to 144 names, and the cross-check read that file on single
+crashes through its symbolic bytes and lengths. Deciding the segments instead leaves 69 for the bytes alone, and 26 with the length. The report is identical.

@@ -206,6 +206,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	view := s.selectRanks(scenario, ranks)
 	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
 		s.addDamagedFiles(view, evaluation)
+		s.addFileCopies(view, evaluation)
 		s.completeAssumptions(evaluation)
 		return
 	}
