@@ -60,13 +60,34 @@ The first four each needed thousands of random programs.
 - The default order of ranks survived a barrier, so two merged executions diverged, and the recorder panicked.
 - A script's own function `len` was taken for the built-in one, which was a false pass.
 
+## The cost of a night
+
+Single runs on a loaded machine. The critical path is that of `bench/counting`.
+
+| change | script | before | after |
+|---|---|---|---|
+| no reversal for a sleeping rank that nothing wakes, with its increments numbered as in the reversal | a commit by the last of 10 ranks, one preemption | 3,699 executions | 763 |
+| after a reversal, ranks alternate until one changes something; the alternatives of such a node run in one round | 48 ranks elect a leader in 2 steps | a critical path of 18.5 s | 8.7 s |
+| consecutive items share a recording, a class brings its pairs, and ranges are a third as long | the same | 22.6 core-seconds, 10.6 s | 15.9, 3.9 s |
+| a class whose files repeat the first execution's skips the test of the bare guarantees | 64 ranks, 256 MiB | 43% of its profile | 3% |
+| samples take the last quarter of the budget even without a verdict, and every fourth interleaves all ranks | a queue whose bug needs 6 preemptions | `BOUNDED` | found |
+
+Running a node's alternatives together gained nothing by itself. Each loser's path look-up was an initial of every reversal, so the
+winners formed a chain of nodes with one alternative each.
+
+Of 14 seeded bugs in queues, locks and commits of 6 and 12 ranks (model-labelled), the search finds 13 in 5 to 31 core-seconds. 71c2008
+finds 10, and has no result for 2 after 150 s. Both miss one that needs a rank to lose 10 locks while no task has ended.
+
 ## What still explodes
 
 - n ranks that take a lock in turn have n! orders without a preemption. If each appends its number, each order leaves
   another file, and a check can reject exactly one. Only a symbolic order could cover them. If they only count, the
   orders still differ in whose files precede each count.
-- A commit by the last rank has n(n+1)/2 classes with one preemption, and the search takes about 35 executions per class
-  at 8 ranks.
+- A commit by the last rank has n(n+1)/2 classes with one preemption, and the bounded search takes about 3n² executions.
+- An election after which the winner's calls meet its own has a class per winner, and each is recorded and evaluated. One relaxed
+  class, with those calls on a rank of their own, could replace the evaluations but not the recordings, which are half of the cost.
+  It was not built.
+- After a refutation, a barrier keeps the order of all unsynced changes, so the classes of its phases multiply.
 - A poll that shrinks a list of pending markers has a class per order. States merge only at barriers.
 - A monitor that reads the values of heartbeats has a class per combination, and is `BOUNDED`. So are eight ranks that
   retry a lock for three cache entries.

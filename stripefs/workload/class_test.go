@@ -135,11 +135,14 @@ def run(io, rank):
     if len(io.list_dir("/")) == ranks:
         io.mark("saved")
 `
+	if result := searchScript(t, source, 800, stripefs.DescribeRequest); result.PreemptionCount < 1 {
+		t.Errorf("the bound is %+v after %d executions, expected one preemption", result.Bound, result.executionCount)
+	}
 	var violation error
-	if result := searchScript(t, source, 600, stripefs.DescribeRequest); !result.IsComplete && result.PreemptionCount < 1 {
+	if result := searchScript(t, source, 200, stripefs.DescribeRequest); !result.IsComplete && result.PreemptionCount < 1 {
 		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
 	}
-	testutil.ExpectKnownBug(t, "the 55 classes with one preemption take thousands of executions", violation)
+	testutil.ExpectKnownBug(t, "the 55 classes with one preemption take hundreds of executions", violation)
 }
 
 const randomScriptFormat = `ranks = 2

@@ -17,12 +17,14 @@ type Sample struct {
 	// another rank conflicts with that step, the two alternate. PCT rarely has several changes that close together.
 	Site      uint64
 	SiteCount int
+	// IsInterleaved replaces them by a preemption after every second step on average, as if all ranks ran side by side.
+	IsInterleaved bool
 }
 
-// takeSample alternates between both kinds of Sample, and cycles through the sites.
+// takeSample alternates between the kinds of Sample, and cycles through the sites.
 func (s *Search) takeSample() *Sample {
 	s.SampleCount++
-	sample := &Sample{Seed: s.Seed, Index: s.SampleCount, StepCount: s.StepCount}
+	sample := &Sample{Seed: s.Seed, Index: s.SampleCount, StepCount: s.StepCount, IsInterleaved: s.SampleCount%4 == 1}
 	if sites := slices.Sorted(maps.Keys(s.SiteCounts)); s.SampleCount%2 == 0 && len(sites) > 0 {
 		sample.Site = sites[s.SampleCount/2%uint64(len(sites))]
 		sample.SiteCount = s.SiteCounts[sample.Site]
@@ -35,7 +37,8 @@ type priorityScheduler struct {
 	random *rand.Rand
 	ranks  []int
 	// changes are the ascending numbers of steps after which the running rank gets the lowest priority.
-	changes []int
+	changes       []int
+	isInterleaved bool
 	// The preemption follows the step with the number siteIndex, from 1, at site.
 	site      uint64
 	siteIndex int
@@ -46,7 +49,7 @@ type priorityScheduler struct {
 
 func newPriorityScheduler(sample Sample, rankCount int) *priorityScheduler {
 	random := rand.New(rand.NewPCG(sample.Seed, sample.Index))
-	p := &priorityScheduler{random: random, ranks: random.Perm(rankCount)}
+	p := &priorityScheduler{random: random, ranks: random.Perm(rankCount), isInterleaved: sample.IsInterleaved}
 	if sample.SiteCount > 0 {
 		p.site, p.siteIndex = sample.Site, 1+random.IntN(sample.SiteCount)
 		return p
@@ -65,6 +68,9 @@ func (p *priorityScheduler) demoteRank(rank int) {
 
 // countStep is called when rank has made the step with the number stepCount.
 func (p *priorityScheduler) countStep(rank, stepCount int) {
+	if p.isInterleaved && p.random.IntN(2) == 0 {
+		p.demoteRank(rank)
+	}
 	for ; len(p.changes) > 0 && p.changes[0] <= stepCount; p.changes = p.changes[1:] {
 		p.demoteRank(rank)
 	}

@@ -194,3 +194,12 @@ func TestRestartDuringSamplingResumesTheSystematicSearch(t *testing.T) {
 		t.Errorf("TakeTasks returned %d tasks, expected the first one of the systematic search", len(tasks))
 	}
 }
+
+func TestInterleavedSampleHasManyPreemptions(t *testing.T) {
+	first, second := instruction{operation: writeValue}, instruction{operation: writeValue, value: 1}
+	p := program{slices.Repeat([]instruction{first}, 12), slices.Repeat([]instruction{second}, 12)}
+	result, final := p.runTask(Task{Sample: &Sample{IsInterleaved: true}}, true)
+	if count := strings.Count(final.writes[0], fmt.Sprint(first)+fmt.Sprint(second)); count <= maximumChangeCount/2 {
+		t.Errorf("rank 1 follows rank 0 %d times in %d steps, expected more than the priority changes permit", count, result.StepCount)
+	}
+}
