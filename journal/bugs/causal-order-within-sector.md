@@ -7,5 +7,5 @@
 - **Fix:** the sector is one observation. Its candidates are intervals of down-closed sets, which `stripefs/oracle/sector_orders.go` finds by
   selecting a writer per range and breaking cycles. It replaces the propagation between ranges.
 - **Failed first:** a choice per range exceeded the budget where 16 ranks write equal bytes. Ranges with equal writers are now one.
-- **Tests:** `TestCausalOracleRequiresOneOrderPerSector`, and `TestCausalDataRacesMatchEnumeratedLinearizations`. On 6,500 random races and 4,000 other
-  workloads, no verdict differed from the enumeration and none was undecided. That run preceded the union of ranges.
+- **Tests:** `TestCausalOracleRequiresOneOrderPerSector`, and `TestCausalDataRacesMatchEnumeratedLinearizations`. On 2,000 random races and 2,000 other
+  workloads, no verdict differed from the enumeration and none was undecided.
