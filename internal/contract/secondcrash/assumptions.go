@@ -72,7 +72,7 @@ func (e *Evaluation) assignOrdinals(calls []restartCall, operations []assumption
 // remaining pair gives a rule, which is copied to the calls that differ only in numbers, such as ranks.
 func (e *Evaluation) CompleteRules(failing guard.Guard, texts []string) (added []string) {
 	calls, operations := e.listCalls()
-	isKill, templates := e.Table.And(e.listLosslessGuards()...), slices.Clip(texts)
+	templates := slices.Clip(texts)
 	for round := range ruleLimit {
 		remainder := e.Table.And(failing, e.testRules(calls, operations, slices.Concat(texts, added)))
 		pair, answer := e.findPair(remainder)
@@ -82,7 +82,7 @@ func (e *Evaluation) CompleteRules(failing guard.Guard, texts []string) (added [
 			break
 		}
 		if round > 0 { // The copies of texts usually suffice.
-			if kill, answer := e.findPair(remainder, isKill); answer == guard.Satisfiable {
+			if kill, answer := e.findKill(remainder); answer == guard.Satisfiable {
 				pair = kill
 			}
 			rule, isFound := e.describeViolation(calls, operations, e.shrinkPair(pair, remainder))

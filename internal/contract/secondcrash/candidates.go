@@ -92,6 +92,20 @@ func (e *Evaluation) findPair(conditions ...guard.Guard) (persistence.Set, guard
 	return e.closeCube(cube), answer
 }
 
+// findKill is findPair for the pairs of failing whose second crash loses nothing. Without the losses, the sectors of a write
+// have one condition, so that a proof need not visit each.
+func (e *Evaluation) findKill(failing guard.Guard) (persistence.Set, guard.Answer) {
+	if e.removeLosses == nil {
+		e.removeLosses = e.Table.NewSubstitution(func(node persistence.Node) guard.Guard {
+			if e.crash.getLossNode(0) <= node && node < e.crash.getLossNode(e.crash.variableCounts.losses) {
+				return guard.False
+			}
+			return e.Table.NewLiteral(node)
+		})
+	}
+	return e.findPair(e.removeLosses(failing))
+}
+
 func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
 	pair := e.Table.GetGraph().NewSet()
 	for _, node := range cube.In {
@@ -104,14 +118,12 @@ func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
 // listCauses returns one pair of failing per cause, and whether it has no other.
 func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, isDecided bool) {
 	lossless := e.listLosslessGuards()
-	isKill := e.Table.And(lossless...)
+	for pair, answer := e.findKill(failing); answer == guard.Satisfiable; pair, answer = e.findKill(failing) {
+		pairs, failing = append(pairs, pair), e.Table.And(failing, e.testLastSite(pair).Not())
+	}
 	for {
-		pair, answer := e.findPair(failing, isKill)
-		if answer == guard.Satisfiable {
-			pairs, failing = append(pairs, pair), e.Table.And(failing, e.testLastSite(pair).Not())
-			continue
-		}
-		if pair, answer = e.findPair(failing); answer != guard.Satisfiable {
+		pair, answer := e.findPair(failing)
+		if answer != guard.Satisfiable {
 			return pairs, answer == guard.Unsatisfiable
 		}
 		kept, cures := guard.True, []guard.Guard(nil)
@@ -126,7 +138,7 @@ func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, i
 			}
 			kept = e.Table.And(kept, losesNothing)
 		}
-		pairs, failing, isKill = append(pairs, pair), e.Table.And(failing, e.Table.Or(cures...)), guard.False
+		pairs, failing = append(pairs, pair), e.Table.And(failing, e.Table.Or(cures...))
 	}
 }
 
@@ -185,7 +197,7 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 
 // FindFirstCrash returns the first crash of a pair in failing. It prefers a pair whose second crash is a kill.
 func (e *Evaluation) FindFirstCrash(failing guard.Guard) (persistence.Set, guard.Answer) {
-	pair, answer := e.findPair(failing, e.Table.And(e.listLosslessGuards()...))
+	pair, answer := e.findKill(failing)
 	if answer != guard.Satisfiable {
 		pair, answer = e.findPair(failing)
 	}

@@ -46,6 +46,8 @@ type Evaluation struct {
 	solverBudget          int
 	// exploredStepCount is the solver steps of Table that Work includes.
 	exploredStepCount int64
+	// removeLosses is nil, or the substitution of findKill.
+	removeLosses func(guard.Guard) guard.Guard
 	// passing is the first crashes that are not known to fail alone.
 	passing guard.Guard
 }
