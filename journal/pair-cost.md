@@ -13,6 +13,7 @@ of whole jobs from `bench/counting`, single runs on a loaded machine, directly b
 | The cases of a restart spread over units, if the middle one predicts more than two budgets | 6101-065 | longest unit 8.4, critical path 11.8 | 4.3, 8.4 |
 | Groups of ranks and sets of cases state their expected work, so that the selection does not run them one after the other | 7102-055, 7102-126 | critical paths 8.1, 14.7 | 5.3, 11.3 |
 | A unit that evaluates only pairs does not record the first execution again | 99021-289, 99022-042 | 48, 63 | 36, 54 |
+| The proof that no kill fails runs on the formula without the loss variables | 99013-017 | 2.7 to 4.6 per proof | 0.4 to 1.1 |
 
 [bugs/restarts-groups-repeat-confirmation.md](bugs/restarts-groups-repeat-confirmation.md) has the gains for failing jobs.
 
@@ -20,6 +21,9 @@ of whole jobs from `bench/counting`, single runs on a loaded machine, directly b
 - A set of cases was first a range of indexes. The solver prunes the cases within a budget, so another process may number them differently, and a case could
   be lost. A set now carries the conditions.
 - Sharing the joined bytes of a synced record between cases, by the address of its first part, never hit: a sector with two writes is copied in each case.
+- Shards of the check's tasks, for a restart whose ranks cannot be grouped (4802-032, 40 s): each of three shards took 17 s, because the tasks share what the solver learns.
+- No assumption about the first crashes there: 24 s, but smaller failing jobs need it (see [symbolic-second-crashes.md](symbolic-second-crashes.md)).
+- One proof per failing leaf instead of one for their union: no gain in 99013-017.
 
 ## Not done
 - Ranks that run the same code are evaluated one by one. Their data and their names differ, and nothing proves that the script treats them alike.

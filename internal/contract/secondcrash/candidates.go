@@ -203,30 +203,3 @@ func (e *Evaluation) FindFirstCrash(failing guard.Guard) (persistence.Set, guard
 	}
 	return e.getFirstCrash(pair), answer
 }
-
-// ListAuditedCrashes returns at most limit first crashes that pass alone. Together they make restart change files at
-// as many call stacks as a greedy choice reaches.
-func (e *Evaluation) ListAuditedCrashes(limit int) (crashes []persistence.Set) {
-	var sites []string
-	selectors := map[string][]guard.Guard{}
-	for _, change := range e.crash.changes {
-		if change.Kind == changelog.Sync {
-			continue
-		}
-		if selectors[change.Site] == nil {
-			sites = append(sites, change.Site)
-		}
-		selectors[change.Site] = append(selectors[change.Site], guard.Guard(change.Selector))
-	}
-	var pairs []persistence.Set
-	for _, site := range sites {
-		isReached := e.Table.Or(selectors[site]...)
-		if len(pairs) == limit || slices.ContainsFunc(pairs, func(pair persistence.Set) bool { return e.Table.Evaluate(isReached, pair) }) {
-			continue
-		}
-		if pair, answer := e.findPair(isReached, e.passing); answer == guard.Satisfiable {
-			pairs, crashes = append(pairs, pair), append(crashes, e.getFirstCrash(pair))
-		}
-	}
-	return crashes
-}

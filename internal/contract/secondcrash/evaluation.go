@@ -48,8 +48,6 @@ type Evaluation struct {
 	exploredStepCount int64
 	// removeLosses is nil, or the substitution of findKill.
 	removeLosses func(guard.Guard) guard.Guard
-	// passing is the first crashes that are not known to fail alone.
-	passing guard.Guard
 }
 
 // ListRankGroups returns values of explore.Options.Ranks that together cover a script. The only one is nil
@@ -207,12 +205,12 @@ func (e *Evaluation) decideLeaves(domain guard.Guard) {
 		}
 	}
 	// A second crash before the first call of restart leaves the files of the first.
-	e.passing = e.Table.And(domain, e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not())
-	if e.passing == guard.True {
+	passing := e.Table.And(domain, e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not())
+	if passing == guard.True {
 		return
 	}
 	for index := range e.Leaves {
-		e.Leaves[index].Guard = e.Table.And(e.Leaves[index].Guard, e.passing)
+		e.Leaves[index].Guard = e.Table.And(e.Leaves[index].Guard, passing)
 	}
 	e.Leaves = slices.DeleteFunc(e.Leaves, func(leaf explore.Leaf) bool {
 		return (leaf.Failure != nil || leaf.Limit.Reason != solverBudgetReason) && solver.Solve(leaf.Guard, e.solverBudget, nil) == guard.Unsatisfiable

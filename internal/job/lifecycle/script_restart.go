@@ -96,6 +96,7 @@ func (s *search) searchScriptRestart(request protocol.LifecycleRequest) {
 	switch groups := s.listRankGroups(); {
 	case isCovered:
 		s.auditRestart(s.selectRanks(scenario, groups[0]))
+		s.addCoverage("second crashes of restart, on the contract graph", 0, "")
 	case s.maySplit && len(groups) > 1:
 		for _, ranks := range groups {
 			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: request.Rejected, LayerLimit: s.layerLimit})
@@ -123,7 +124,7 @@ func (s *search) searchRankGroups(scenario *task.Scenario, groups [][]int) {
 	}
 }
 
-// auditRestart replaces the pairs that the contract graph covers by the second crashes after a few first ones. Of a small
+// auditRestart explores the second crashes on real servers after a few first ones. Of a small
 // execution, it selects those after which restart makes new calls.
 func (s *search) auditRestart(scenario *scenarioView) {
 	eighths, isMade, auditedCount := []int{8, 4, 6, 2, 7, 5, 3, 1}, map[trace.Site]bool{}, 0
@@ -145,7 +146,6 @@ func (s *search) auditRestart(scenario *scenarioView) {
 			auditedCount++
 		}
 	}
-	s.addCoverage("second crashes of restart, on the contract graph", 0, "")
 }
 
 // addChangingSites adds the sites of the calls that change a disk in the restart after crash, and reports whether one is
@@ -210,14 +210,9 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 		s.completeAssumptions(evaluation)
 		return
 	}
-	audited := evaluation.ListAuditedCrashes(auditedCrashLimit)
-	if len(limits) > 0 && len(audited) == 0 { // A sample gives no pass, but may show a failure.
-		audited = slices.DeleteFunc(buildFinalCrashes(s.graph), func(crash persistence.Set) bool { return !s.table.Evaluate(s.passing, crash) })
-	}
+	// After a limit, a sample gives no pass, but may show a failure.
 	if len(limits) > 0 || !s.isFurtherExecution() && (ranks == nil || ranks[0] == 0) {
-		for _, crash := range audited {
-			s.restartAfter(crash, view)
-		}
+		s.auditRestart(view)
 	}
 }
 
