@@ -8,6 +8,7 @@ code of its time; the [manual](../README.md#manual) describes the current one. [
 - [The definition of a state, and the graph that holds it](state-definition.md)
 - [Persistence models](persistence-models.md)
 - [The trace file](trace-format.md)
+- [Jobs of 1,024 ranks and 10 GiB](large-jobs.md)
 - [Counting](counting.md)
 - [Pivots for checks that count pages](formula-pivots.md)
 
