@@ -9,12 +9,14 @@ import (
 const (
 	// roundSize limits the result of TakeTasks.
 	roundSize = 64
-	// contendedBranchCount is the number of pending alternatives from which Node.isContended can hold.
-	contendedBranchCount = 4
 	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
 	// need no more.
 	unboundedLead = 160
 )
+
+// contendedBranchCount is the number of pending alternatives from which Node.isContended can hold. A test with few ranks
+// lowers it.
+var contendedBranchCount = 4
 
 // Search is the frontier of the exploration. Its fields are exported for serialization only.
 type Search struct {

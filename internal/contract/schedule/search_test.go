@@ -96,7 +96,9 @@ func compareWithEnumeration(t *testing.T, prepareRound func(*Search)) {
 	for index := range *programCount {
 		seeds = append(seeds, *firstSeed+index)
 	}
+	defer func(count int) { contendedBranchCount = count }(contendedBranchCount)
 	for index := range 3 * len(seeds) {
+		contendedBranchCount = 1 + 3*int(seeds[index/3]/4%2)
 		seed, loop := seeds[index/3], []operation{acquireLock, countLock, awaitCount}[index%3]
 		p := generateProgram(rand.New(rand.NewPCG(seed, 0)), loop)
 		expected, found, search := p.enumerateOutcomes(), map[string]bool{}, NewSearch(0)
