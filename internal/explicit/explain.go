@@ -147,6 +147,6 @@ func (e *Evaluator) confirmFinding(ctx context.Context, expected *task.Failure, 
 	if target, isTarget := e.judge.(*targetJudge); isTarget && found.Comparison != nil {
 		verdict, err = target.sendReplay(ctx, protocol.ReplayRequest{Set: witness, References: found.Comparison.References})
 	}
-	found.Files, found.Comparison = finding.AddDamagedFiles(found, verdict.DamagedFiles), nil
+	found.Files, found.Comparison = finding.AddDamagedFiles(e.graph.Trace, found, verdict.DamagedFiles), nil
 	return found, err
 }

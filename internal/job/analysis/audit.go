@@ -211,7 +211,7 @@ func (u *classUnit) confirmFindings(categories []explain.Category) error {
 		if err != nil {
 			return err
 		}
-		confirmed.Files = finding.AddDamagedFiles(*category.Finding, verdict.DamagedFiles)
+		confirmed.Files = finding.AddDamagedFiles(u.graph.Trace, *category.Finding, verdict.DamagedFiles)
 		if failure := findFailure(verdict.Failures, confirmed); failure != nil {
 			finding.ApplyReplayedFailure(&confirmed, *failure)
 			u.summary.Findings = append(u.summary.Findings, confirmed)

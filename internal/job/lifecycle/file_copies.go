@@ -1,12 +1,16 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // addFileCopies reproduces the pairs that the rules of the findings leave, while restart changes a file that a finding
@@ -35,4 +39,23 @@ func (s *search) addFileCopies(scenario *scenarioView, evaluation *secondcrash.E
 		}
 		s.explorationCost += (evaluation.Table.GetSolverStepCount() - stepCount) / solverStepsPerCost
 	}
+}
+
+// listDamagedFiles returns the files of found, a finding of second, with those that only its image shows. The job compares
+// the images of one witness per finding, which has the damage of one rank.
+func (s *search) listDamagedFiles(second *secondTrace, found report.Finding) []string {
+	isKnown := func(known report.Finding) bool {
+		return known.ID == found.ID && !slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(known.Files, file) })
+	}
+	if s.features == nil || found.Comparison == nil || slices.ContainsFunc(s.result.Damage, isKnown) ||
+		finding.IsFileCertain(task.Failure{Damage: found.Damage, File: found.Comparison.ReadFiles[0], Message: found.Message}) {
+		return found.Files
+	}
+	var result protocol.ReplayResult
+	witness, err := second.graph.DecodeCrash(*found.Crash)
+	if err == nil {
+		result, err = second.replayAllRanks(s.findScriptRestart(), protocol.ReplayRequest{Set: witness, References: found.Comparison.References})
+	}
+	s.err = cmp.Or(s.err, err)
+	return finding.AddDamagedFiles(second.graph.Trace, found, result.DamagedFiles)
 }

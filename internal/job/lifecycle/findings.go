@@ -204,7 +204,7 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 	}
 	if second.scenario.IsScriptRestart {
 		damage, added := report.Summary{Findings: s.result.Damage}, assumption.NewRules(s.listRestartRules()...).ListMissing(found.Assumptions)
-		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: found.Files, Assumptions: added}}})
+		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: s.listDamagedFiles(second, found), Assumptions: added}}})
 		s.result.Damage = damage.Findings
 	}
 	if s.hasFinding(found.ID) {

@@ -92,15 +92,21 @@ func (s *secondTrace) replayCrash(whole *task.Scenario, request protocol.ReplayR
 			return result, err
 		}
 	}
-	if s.scenario.ranks != nil {
-		if s.program.Oracle, err = whole.BuildOracle(s.graph.Trace, s.runner.newRestart(s.firstCrash, nil, s.recovery)); err != nil {
-			return result, err
-		}
-	}
 	if request.Set = crash; request.Directory != "" {
 		request.Directory = filepath.Join(request.Directory, secondImageName)
 	}
-	return replayWitness(s.graph, image.NewBuilder(s.graph), request, s.program, s.hasExecuted)
+	return s.replayAllRanks(whole, request)
+}
+
+// replayAllRanks replays request.Set, which is a crash of s.graph, with the oracle of whole.
+func (s *secondTrace) replayAllRanks(whole *task.Scenario, request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
+	program := s.program
+	if s.scenario.ranks != nil {
+		if program.Oracle, err = whole.BuildOracle(s.graph.Trace, s.runner.newRestart(s.firstCrash, nil, s.recovery)); err != nil {
+			return result, err
+		}
+	}
+	return replayWitness(s.graph, image.NewBuilder(s.graph), request, program, s.hasExecuted)
 }
 
 func replayImage(

@@ -1,9 +1,11 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -77,12 +79,35 @@ func listFailureFiles(failures []task.Failure) (files []string) {
 }
 
 // AddDamagedFiles returns the files of found with damaged, which are those of its witness's image. If the assertion
-// has failed there on a damaged file, it adds the files on which that assertion fails in other states.
-func AddDamagedFiles(found report.Finding, damaged []string) []string {
+// has failed there on a damaged file, it adds the files on which that assertion fails in other states, and their siblings.
+func AddDamagedFiles(t *trace.Trace, found report.Finding, damaged []string) []string {
 	if c := found.Comparison; c != nil && len(c.ReadFiles) > 0 && slices.Contains(damaged, c.ReadFiles[0]) {
-		damaged = slices.Concat(damaged, c.ReadFiles)
+		damaged = slices.Concat(damaged, c.ReadFiles, listCopies(t, damaged, c.ReadFiles))
 	}
 	return sortDistinct(slices.Concat(found.Files, damaged))
+}
+
+// listCopies returns the files of t that are to one of read what one of damaged is to read[0]: they have the same numbers.
+func listCopies(t *trace.Trace, damaged, read []string) (copies []string) {
+	readShape, readNumbers := numbered.SplitNumbers(read[0])
+	isDamagedShape, hasFailure := map[string]bool{}, map[string]bool{}
+	for _, file := range damaged {
+		if shape, numbers := numbered.SplitNumbers(file); slices.Equal(numbers, readNumbers) {
+			isDamagedShape[shape] = true
+		}
+	}
+	for _, file := range read {
+		if shape, numbers := numbered.SplitNumbers(file); shape == readShape {
+			hasFailure[strings.Join(numbers, " ")] = true
+		}
+	}
+	for index := range t.Calls {
+		file := cmp.Or(getRenamedPath(&t.Calls[index]), t.Calls[index].Path)
+		if shape, numbers := numbered.SplitNumbers(file); isDamagedShape[shape] && hasFailure[strings.Join(numbers, " ")] {
+			copies = append(copies, file)
+		}
+	}
+	return copies
 }
 
 // damage collects the files that differ between some witnesses and their repaired crashes.
