@@ -108,13 +108,13 @@ func hasSourceLine(t *trace.Trace, call *trace.Call) bool {
 }
 
 // findCommitCall returns the next mark, rename or removal of the rank of t.Calls[index], or nil, and whether
-// that rank syncs the call before it. Calls with one of otherNames count as such a call too.
-func findCommitCall(t *trace.Trace, index int, otherNames ...string) (commit *trace.Call, isSynced bool) {
+// that rank syncs the call before it.
+func findCommitCall(t *trace.Trace, index int) (commit *trace.Call, isSynced bool) {
 	call := &t.Calls[index]
 	for index++; index < len(t.Calls); index++ {
 		switch other := &t.Calls[index]; {
 		case other.Rank != call.Rank || other.Parent != trace.None:
-		case slices.Contains([]string{"mark", "rename", "unlink", "rmdir", "checkpoint"}, other.Name), slices.Contains(otherNames, other.Name):
+		case slices.Contains([]string{"mark", "rename", "unlink", "rmdir", "checkpoint"}, other.Name):
 			return other, isSynced
 		case isSyncOf(other, call):
 			isSynced = true
