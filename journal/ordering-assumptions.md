@@ -63,7 +63,8 @@ Of 68 findings in the failing jobs of `--coordinated --seed 4801`, three had `no
 | 16 ranks in one shared file | The order drops the `create` from most classes, so each of 33 counterexamples gave an edge of its own. | An atomicity takes its triggers from all classes: 1 counterexample. For `before`, the same gave worse rules. |
 | 60 MB of JSON with CRCs | Six classes used up the budget. | The budget grows with the graph. |
 
-Replacing each forced literal by "it or its trigger", as the confirmation does, made the proofs of that JSON job slower: 9.3 against 6.4 core-seconds.
+Replacing each forced literal by "it or its trigger", as the confirmation does, made the proofs of that JSON job slower: 9.3 against 6.4 core-seconds. It is now the second attempt, after ten million steps: one proof of `s7104-064-page_scrub` then succeeds,
+and its job needs 2.5 core-seconds for all, where 8.9 had ended with `none`.
 
 ## Test
 `TestAssumptionsAndLatentFindingsAgreeWithEnumeration` applies the rules to the enumerated states of real executions in random placements. With

@@ -18,6 +18,8 @@ const (
 	counterexampleLimit = 64
 	// relevanceStepBudget bounds the searches that drop the needless edges of one class.
 	relevanceStepBudget = 100_000
+	// firstProofStepBudget bounds the attempt without substituteEdges, which is usually the faster one.
+	firstProofStepBudget = 10_000
 	// edgeWorkBudget bounds the solver steps and the evaluated operands for one finding, to about a second. Each node of
 	// the graph adds edgeWorkPerNode.
 	edgeWorkBudget, edgeWorkPerNode = 20_000_000, 4000
@@ -108,7 +110,10 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 		if s.getRemainingWork() <= 0 {
 			return false
 		}
-		answer := s.solver.Solve(class, s.getRemainingWork(), &cube)
+		answer := s.solver.Solve(class, firstProofStepBudget, &cube)
+		if answer == guard.Unknown {
+			answer = s.solver.Solve(s.table.And(s.substituteEdges(class, absent, present), class), s.getRemainingWork(), &cube)
+		}
 		if answer != guard.Satisfiable || s.counterexampleCount == counterexampleLimit {
 			return answer == guard.Unsatisfiable
 		}
@@ -134,6 +139,22 @@ func (s *edgeSearch) excludeClass(class, lower guard.Guard) bool {
 		s.addEdge(edge)
 		s.addKinds(edge)
 	}
+}
+
+// substituteEdges returns class with "the node or a trigger of its edges" in place of each node that it lacks. Where the order
+// decides a trigger, the solver then needs no conflict to use its edges.
+func (s *edgeSearch) substituteEdges(class guard.Guard, absent, present literalGroups) guard.Guard {
+	triggers := map[persistence.Node][]persistence.Node{}
+	for _, edge := range s.edges {
+		for _, node := range absent[edge.Required] {
+			if _, isTail := s.tails[node]; !isTail && edge.Required != edge.Trigger {
+				triggers[node] = append(triggers[node], present[edge.Trigger]...)
+			}
+		}
+	}
+	return s.table.NewSubstitution(func(node persistence.Node) guard.Guard {
+		return s.table.Or(s.listLiterals(append(triggers[node], node))...)
+	})(class)
 }
 
 func (s *edgeSearch) addEdge(edge finding.Edge) {
