@@ -26,6 +26,9 @@ of whole jobs from `bench/counting`, single runs on a loaded machine, directly b
 - One proof per failing leaf instead of one for their union: no gain in 99013-017.
 
 ## Not done
+- The rules for names and tails stay written twice, in `graph` and in `secondcrash`. One builds edges between concurrent calls with fixed arguments, and the other
+  conditions for a sequence of calls that are themselves conditional. Each has its own comparison with real servers.
+- The placements of what a restart creates stay. They only confirm a failure, and a stored witness is replayed by searching them for its digest.
 - Ranks that run the same code are evaluated one by one. Their data and their names differ, and nothing proves that the script treats them alike.
 - The cases of a scanned log are quadratic: each scans its own prefix four times.
 - A restart that copies a whole file has no cases, and its solver calls stay in one unit.
