@@ -173,4 +173,17 @@ var laterFaultBugs = []mutants.Mutant{
 		Edits:    []overlay.Edit{{File: "stripefs/activation.go", Old: "reply.Status = supersededStatus"}},
 		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts.*",
 	},
+	{
+		Name: "lost-write-tail-dropped", Description: "an overwrite of the start of a lost write clears the error for its remaining bytes too",
+		Edits:    []overlay.Edit{{File: "stripefs/lost_writes.go", Function: "addRemainders", Old: "addChange(changes, file, after)"}},
+		Expected: mutants.FilesystemFinding, Title: "durable data lost if a (storage server restarts|disk f(data)?sync fails in .*)",
+	},
+	{
+		Name: "rmdir-retry-skips-sync", Description: "the retry of an rmdir omits the failed sync of the renames out of the directory",
+		Edits: []overlay.Edit{{
+			File: "stripefs/metadata_directory.go", Function: "removeDirectory",
+			Old: "if state.hasMoves {", New: "if state.hasMoves { state.hasMoves = false;",
+		}},
+		Expected: mutants.FilesystemFinding, Title: "durable name lost if a disk fsync fails in .*syncDirectory",
+	},
 }
