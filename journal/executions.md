@@ -74,4 +74,5 @@ every schedule with one preemption, apart from the repetitions of a loop. The pr
 | those in every workload | 7 to 100 per night job with several ranks, 20 in the median, each as long as the job |
 | none above 128 requests | loses a truncate that races with the writes of 4 ranks, which only a mutant's own workload has |
 | above 128 requests, only changes of one path | chosen. A sync that races with an unlink is then found in short workloads and by the suites alone |
+| the preempted rank only continues last | the other rank's own sync hid that race in all 174 scripts of the quick suite that have both calls. In a short execution it therefore also continues after each conflicting call |
 | the first iteration of a loop is preempted | its later iterations overwrite the result; the last one finds that truncate |

@@ -15,6 +15,8 @@ type plan struct {
 	rankOrder int
 	// preemption, unless 0, ends a turn before the request with that number, from 1.
 	preemption int
+	// resumption, unless 0, returns the turn to the preempted rank before the request with that number.
+	resumption int
 	// directoryServers places new objects.
 	directoryServers Assignment
 	timers           timerPolicy

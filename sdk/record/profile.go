@@ -40,6 +40,8 @@ type profile struct {
 	requests []*sentRequest
 	// preemptions is the result of listPreemptions, unless the execution has one.
 	preemptions []int
+	// resumptions is the result of listResumptions, if the execution has a preemption.
+	resumptions []int
 	// idleRequestCount is the longest run of a rank's requests without a disk call.
 	idleRequestCount int
 	// hasBackgroundWork is whether a timer has fired, and hasServerWaits whether a server has waited for
@@ -143,11 +145,37 @@ func (p *profile) listPreemptions(t *Trace) []int {
 	return slices.SortedFunc(maps.Values(preemptions), func(a, b int) int { return b - a })
 }
 
-// listRaces returns a race for each call that has passed the preempted request of t, and conflicts with it.
-func (p *profile) listRaces(t *Trace, preemptedRank, preemption int) (races []trace.Race) {
-	passing := p.requests[min(preemption-1, len(p.requests)):]
+// splitAtPreemption returns the preempted request, or nil, and those that have passed it.
+func (p *profile) splitAtPreemption(preemptedRank, preemption int) (outer *sentRequest, passing []*sentRequest) {
+	passing = p.requests[min(preemption-1, len(p.requests)):]
 	end := slices.IndexFunc(passing, func(request *sentRequest) bool { return request.rank == preemptedRank })
 	if end < 0 {
+		return nil, nil
+	}
+	return passing[end], passing[:end]
+}
+
+// listResumptions returns the values of plan.resumption that directly follow a conflicting call, once per line. The later
+// calls of its rank, such as a sync, can hide the race. Only a short execution has any.
+func (p *profile) listResumptions(preemptedRank, preemption int) (resumptions []int) {
+	outer, passing := p.splitAtPreemption(preemptedRank, preemption)
+	isListed, hasConflict := map[Site]bool{}, false
+	for index := 0; index < len(passing) && len(p.requests) <= shortRequestCount; index++ {
+		inner := passing[index]
+		if inner.position == 0 && hasConflict {
+			resumptions, hasConflict = append(resumptions, preemption+index), false
+		}
+		if inner.conflictsWith(outer) && !isListed[inner.site] {
+			isListed[inner.site], hasConflict = true, true
+		}
+	}
+	return resumptions
+}
+
+// listRaces returns a race for each call that has passed the preempted request of t, and conflicts with it.
+func (p *profile) listRaces(t *Trace, preemptedRank, preemption int) (races []trace.Race) {
+	outer, passing := p.splitAtPreemption(preemptedRank, preemption)
+	if outer == nil {
 		return nil
 	}
 	describeCall := func(request *sentRequest) string {
@@ -157,11 +185,11 @@ func (p *profile) listRaces(t *Trace, preemptedRank, preemption int) (races []tr
 		call := &t.Calls[request.call]
 		return (&ClassStep{Rank: request.rank, Name: call.Name, Path: call.Path, Site: t.Sites[call.Site]}).describeCall()
 	}
-	outer, relation := passing[end], " runs between two requests of "
+	relation := " runs between two requests of "
 	if outer.position == 0 {
 		relation = " runs directly before "
 	}
-	for _, inner := range passing[:end] {
+	for _, inner := range passing {
 		if inner.conflictsWith(outer) {
 			description := describeCall(inner) + relation + describeCall(outer)
 			races = append(races, trace.Race{Description: description, OuterMessage: outer.message, InnerMessage: inner.message})

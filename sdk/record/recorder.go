@@ -122,6 +122,9 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 	switch r.trace.Workload = job.Workload; {
 	case r.turns.preemptedRank >= 0:
 		r.trace.Execution.Races = r.profile.listRaces(&r.trace, r.turns.preemptedRank, selected.preemption)
+		if selected.resumption == 0 {
+			r.profile.resumptions = r.profile.listResumptions(r.turns.preemptedRank, selected.preemption)
+		}
 	case selected.preemption == 0:
 		r.profile.preemptions = r.profile.listPreemptions(&r.trace)
 	}

@@ -30,6 +30,9 @@ func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount 
 			for _, next.preemption = range recorded.preemptions {
 				plans = append(plans, next)
 			}
+			for _, next.resumption = range recorded.resumptions {
+				plans = append(plans, next)
+			}
 		}
 		return err
 	}

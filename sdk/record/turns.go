@@ -53,10 +53,15 @@ func (r *recorder) awaitTurn(rank *tracedRank) error {
 	t := &r.turns
 	for r.plan.rankOrder != 0 {
 		if t.owner == rank && t.ownerPhase == rank.phase && !t.hasYielded {
-			if t.preemptedRank >= 0 || r.plan.preemption != len(r.profile.requests)+1 {
-				break
+			switch number := len(r.profile.requests) + 1; {
+			case number == r.plan.preemption && t.preemptedRank < 0:
+				t.preemptedRank = rank.index
+			case number == r.plan.resumption && t.preemptedRank >= 0 && t.preemptedRank != rank.index:
+				t.owner, t.hasYielded = r.ranks[(t.preemptedRank-r.plan.rankOrder+len(r.ranks))%len(r.ranks)], true
+				r.plan.resumption = 0
+			default:
+				return nil
 			}
-			t.preemptedRank = rank.index
 		}
 		rank.awaitsTurn = true
 		if err := rank.suspendExecution(); err != nil {

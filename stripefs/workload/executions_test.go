@@ -34,7 +34,7 @@ func TestNumberOfExecutions(t *testing.T) {
 			script: "ranks = 2\ndef run(io, rank):\n  if rank == 0: return io.create('/a')\n  [io.exists('/b') for i in range(9)]\n  io.open('/a')",
 		},
 		{
-			name: "ranks poll and wait for one that has ended with an error", minimum: 2, maximum: 16, expectedError: "no such file",
+			name: "ranks poll and wait for one that has ended with an error", minimum: 2, maximum: 64, expectedError: "no such file",
 			script: "ranks = 3\ndef run(io, rank):\n  if rank == 0: io.create('/a')\n" +
 				"  if rank == 1: [io.exists('/b') for i in range(9)]; io.rename('/a', '/b')\n" +
 				"  while rank == 2 and not io.exists('/b'): pass\n  io.attempt(io.checkpoint, '/c', 1, 'data')\n  io.mark('end')",

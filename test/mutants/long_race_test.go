@@ -36,6 +36,12 @@ func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
 	}
 }
 
+func TestServerRaceIsFoundAlthoughTheRacingRankSyncsNext(t *testing.T) {
+	t.Parallel()
+	source := readFile(t, workloadDirectory+"/races/late_unlink.star") + "        io.fsync_dir(\"/\")\n"
+	runCheck(t, exitFailed, "--skip-fix-tests", "--target", buildMutant(t, "garbage-in-second-request"), writeWorkload(t, source))
+}
+
 func TestServerRaceIsFoundAmongManyRanks(t *testing.T) {
 	t.Parallel()
 	source := strings.Replace(readFile(t, workloadDirectory+"/races/truncate.star"), "ranks = 2", "ranks = 32", 1)
