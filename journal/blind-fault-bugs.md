@@ -44,3 +44,12 @@ Six more were therefore tried (`laterFaultBugs`), by the same model, now with kn
 The search found both lock bugs on the first script with the race, so the choice of workloads is now the weaker part. The quick suite has
 gained those two scripts. It cannot afford every pair of racing calls with every fault: 9 of the 1,890 pairs took 6 to 17 core-seconds each.
 The full suite has them all. Only those 9 have been run.
+
+## A second independent set
+
+Of five bugs by another run of the model that had not read the search, the quick suite found three. It missed `lost-write-tail-dropped` and
+`rmdir-retry-skips-sync`, again for lack of a workload: the search found each on the first script with those calls. `overlapping-writes` and
+`move-out-and-remove` now cover both families, for about 10 core-seconds.
+
+A workload per miss does not converge: the three sets lost 5 of 20, 2 of 5 and 2 of 5. The suite without faults has 2,200 seeded sequences
+beside its enumeration, and the fault stage has none. It can afford them only once executions share their prefixes.

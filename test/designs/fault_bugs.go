@@ -177,6 +177,7 @@ var laterFaultBugs = []mutants.Mutant{
 		Name: "lost-write-tail-dropped", Description: "an overwrite of the start of a lost write clears the error for its remaining bytes too",
 		Edits:    []overlay.Edit{{File: "stripefs/lost_writes.go", Function: "addRemainders", Old: "addChange(changes, file, after)"}},
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if a (storage server restarts|disk f(data)?sync fails in .*)",
+		Workload: "faults-overlapping-writes",
 	},
 	{
 		Name: "rmdir-retry-skips-sync", Description: "the retry of an rmdir omits the failed sync of the renames out of the directory",
@@ -185,5 +186,6 @@ var laterFaultBugs = []mutants.Mutant{
 			Old: "if state.hasMoves {", New: "if state.hasMoves { state.hasMoves = false;",
 		}},
 		Expected: mutants.FilesystemFinding, Title: "durable name lost if a disk fsync fails in .*syncDirectory",
+		Workload: "faults-move-out-and-remove",
 	},
 }
