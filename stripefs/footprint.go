@@ -144,6 +144,8 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		mode := record.UpdateAccess
 		if in.Offset == out.Size { // It changes nothing while it follows the extension to that size.
 			mode = record.ReadAccess
+		} else if in.Offset > out.Size { // It turns an equal extension into such a read, so the two do not commute.
+			mode = record.WriteAccess
 		}
 		b.addRange(mode, size, in.Offset, in.Offset+1)
 		b.setPostcondition(size, in)
