@@ -39,7 +39,7 @@ var Faults = []Fault{
 		"if effect.Kind == persistence.SetSize && effect.Offset == 0 { return }"), "Scripts/long_history/ordered", ""},
 	{"disk-zeroing", replaceText(diskPackage+"content.go", "resolveStoredBytes", ":= c.zeroings", ":= c.zeroings[:0]"),
 		"Scripts/long_history/ordered", ""},
-	{"disk-long-read-ignores-zeroings", replaceText(diskPackage+"long_read.go", "resolveFinalRange", ".value <= offset", ".value < 0"),
+	{"disk-long-read-ignores-zeroings", replaceText(diskPackage+"long_read.go", "resolveVersion", ".value <= offset", ".value < 0"),
 		"LongReads", ""},
 
 	{"explore-last-element", insertBefore(explorePackage+"element.go", "compareElements", "var failures",
