@@ -89,6 +89,10 @@ func (c *testCluster) addNode() *testNode {
 	c.t.Cleanup(func() {
 		node.stop()
 		requireNoError(c.t, socket.Close())
+		// A handler whose connection is closed may still store the last copy of an upload, which would fail the removal of TempDir.
+		for attempt := 0; attempt < 100 && os.RemoveAll(node.config.DataDirectory) != nil; attempt++ {
+			time.Sleep(20 * time.Millisecond)
+		}
 	})
 	return node
 }
