@@ -31,3 +31,17 @@ writes them to the servers' directories. Payloads are plain slices in the public
 2 GiB per unit needs a payload type that generates its bytes on demand in all three. That was not built.
 
 The higher limit has a price: an endless loop of 1 MiB writes now takes about 40 core-seconds to reach it.
+
+## What finishes
+
+| job | result |
+|---|---|
+| 1,024 ranks, 128 MiB, correct | complete; 84 core-seconds, critical path 19 s, largest process 1.9 GiB |
+| 1,024 ranks, 32 MiB, no `fsync` | complete, with its finding; 55 core-seconds, 20 s |
+| 64 ranks, 1 GiB, correct | complete; 85 core-seconds, 24 s, 2.5 GiB |
+| 1,024 ranks, 1 GiB, no `fsync` | stopped after 4,100 core-seconds; the profile of its first minutes shows the tally |
+| 1,024 ranks, 10 GiB, correct | stopped after 56 minutes on one worker |
+
+The 10 GiB job was recorded, and its target processes used about 1,150 core-seconds and up to 14 GiB each. A third of that time was in opening the
+trace. No target process ran in the last 23 minutes, and the final stack was in `statespace.countDense`. So the exact count is the first
+obstacle for many ranks with large files, and the patterns are the second. `bench/counting -timeout` did not end the count of the 1 GiB job.
