@@ -39,7 +39,8 @@ func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.
 
 func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	options.WorkLimit = secondcrash.GetWorkLimit(options.RunBudget, e.item.HasFinding)
-	if e.item.Latent != nil || e.item.FailingAssertions != nil {
+	// The cases of a failing job stay together, because each part would confirm its own failures.
+	if e.item.Latent != nil || e.item.FailingAssertions != nil || e.item.HasFinding {
 		options.WorkBudget = 0
 	}
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {

@@ -15,6 +15,8 @@ const maxCaseSetCount = 32
 type CaseSet struct {
 	Ranks      []int
 	Conditions guard.Exported
+	// WorkLimit is its share of the limit of all cases, with as much again because their costs differ.
+	WorkLimit explore.Work
 }
 
 // exploreCases is exploreScope for each case of s. If the middle one predicts much work, it defers the others.
@@ -52,7 +54,7 @@ func (e *Evaluation) deferCases(ranks []int, cases []task.Condition, caseWork ex
 		sets[index%len(sets)] = append(sets[index%len(sets)], guard.Guard(current))
 	}
 	for _, conditions := range sets {
-		e.DeferredCases = append(e.DeferredCases, CaseSet{ranks, e.Table.Export(conditions)})
+		e.DeferredCases = append(e.DeferredCases, CaseSet{ranks, e.Table.Export(conditions), 2 * e.workLimit / explore.Work(len(sets))})
 	}
 	return true
 }
@@ -70,6 +72,6 @@ func (e *Evaluation) exploreCaseSet(s scope, set *CaseSet) (variableCounts, erro
 	for index, root := range roots {
 		cases[index] = task.Condition(root)
 	}
-	e.workBudget = 0
+	e.workBudget, e.workLimit = 0, min(e.workLimit, e.Work+set.WorkLimit)
 	return e.exploreCases(s, cases)
 }
