@@ -32,3 +32,8 @@ of whole jobs from `bench/counting`, single runs on a loaded machine, directly b
 - Ranks that run the same code are evaluated one by one. Their data and their names differ, and nothing proves that the script treats them alike.
 - The cases of a scanned log are quadratic: each scans its own prefix four times.
 - A restart that copies a whole file has no cases, and its solver calls stay in one unit.
+
+## The division of cases multiplied the limit
+`usage/09` went from 55 s to over 600 s when the cases of a restart became units. Each of up to 32 sets had the whole work limit, and confirmed
+its own failures. A share of the limit alone left it above 130 s. Keeping the cases of a failing job together as well gives 50 s.
+Neither ends job 021 of the coordinated night 99033 within 85 s, and nor does the undivided search.
