@@ -7,7 +7,7 @@ ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 # `make lint` runs go vet.
 TEST = $(GO) test -count=1 -vet=off -timeout 30m
 # go test starts packages in this order, so those that take longest are first.
-PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./sdk/check ./...
+PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./internal/class/check ./...
 
 .PHONY: build test test-all test-cases test-upgrade test-staged test-delays race lint demo dist clean
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 )
 
 // syncingScript has a placeholder for the sync of its file.
@@ -28,15 +28,15 @@ func TestIgnoredErrorFailsOnlyWithFaults(t *testing.T) {
 	w.writeFile("ignored.star", fmt.Sprintf(syncingScript, 100, "io.attempt(io.fsync, file)"))
 	w.writeFile("handled.star", fmt.Sprintf(syncingScript, 100, "io.fsync(file)"))
 	w.requireText(w.runCommand(0, "check", "ignored.star").stdout, "no server, disk call or rank fails")
-	w.requireText(w.runCommand(0, "check", "handled.star", "--faults", recorder.AllKinds).stdout,
+	w.requireText(w.runCommand(0, "check", "handled.star", "--faults", faults.AllKinds).stdout,
 		"PASSED", "a server restarts", "a disk call fails", "a rank is killed")
 
-	local := w.parseReports(w.runCommand(1, "check", "ignored.star", "--faults", recorder.AllKinds, "--json").stdout, 1)[0]
+	local := w.parseReports(w.runCommand(1, "check", "ignored.star", "--faults", faults.AllKinds, "--json").stdout, 1)[0]
 	if len(local.Findings) != 1 || local.Findings[0].Title != "check failed if fsync fails in run" || local.States.Validate() != nil {
 		t.Fatalf("the report is %+v, expected one finding for the fsync", local)
 	}
 	w.startCluster()
-	submitted := w.runCommand(1, "submit", "ignored.star", "--faults", recorder.AllKinds, "--json", "--witness-directory", "out")
+	submitted := w.runCommand(1, "submit", "ignored.star", "--faults", faults.AllKinds, "--json", "--witness-directory", "out")
 	if actual, expected := w.encodeResults(w.parseReports(submitted.stdout, 1)...), w.encodeResults(local); actual != expected {
 		t.Errorf("the cluster's report is %s, expected %s", actual, expected)
 	}
@@ -127,7 +127,7 @@ def check(io):
 	w.runCommand(0, "record", "--output", "plain.trace", "check.star", "--", "./model")
 	w.runCommand(0, "check", "plain.trace")
 	w.requireText(w.runCommand(2, "check", "plain.trace", "--faults", "io-error").stderr, "crashcut record")
-	w.runCommand(0, "record", "--faults", recorder.AllKinds, "--output", "faults.trace", "check.star", "--", "./model")
+	w.runCommand(0, "record", "--faults", faults.AllKinds, "--output", "faults.trace", "check.star", "--", "./model")
 	w.requireText(w.runCommand(1, "check", "faults.trace", "--witness-directory", "out").stdout,
 		"; 1 finding", "check failed if fsync fails in main.main", "a server restarts", "a rank is killed")
 	w.runCommand(1, "replay", w.findWitness("out"))

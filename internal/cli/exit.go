@@ -8,8 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/terminal"
 	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // exitStatus is the exit status of the process.

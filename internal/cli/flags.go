@@ -17,7 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 )
 
 // maximumSeedCount bounds --seeds.
@@ -167,7 +167,7 @@ func (f *optionFlags) validateFlags() error {
 	if min(f.RunBudget, f.TallyBudget, f.StateBudget) < 0 {
 		return errors.New("--run-budget, --tally-budget and --state-budget must not be negative")
 	}
-	kinds, err := recorder.ParseKinds(f.Faults)
+	kinds, err := faults.ParseKinds(f.Faults)
 	if f.Faults = cmp.Or(strings.Join(kinds, ","), f.Faults); err != nil {
 		return fmt.Errorf("--faults: %w", err)
 	}

@@ -16,15 +16,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/base/terminal"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
 	"lakemoor.example/crashcut/internal/result/web"
 	"lakemoor.example/crashcut/internal/result/witness"
-	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // witnessParallelism is the number of jobs whose witnesses are written at once.
@@ -202,7 +202,7 @@ func (r *reporter) writeWitness(ctx context.Context, blobs web.Blobs, current ap
 		spec.Trace, spec.Options.Suite = finding.Workload.Trace, ""
 	}
 	if finding.IsOfSuite() && finding.Fault != "" {
-		spec.Options.Faults = cmp.Or(spec.Options.Faults, recorder.AllKinds)
+		spec.Options.Faults = cmp.Or(spec.Options.Faults, faults.AllKinds)
 	}
 	if finding.IsOfSuite() {
 		scriptPath := strings.TrimSuffix(path, witness.Extension) + input.WorkloadExtension

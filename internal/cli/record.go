@@ -15,7 +15,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 )
 
 func newRecordCommand() *cobra.Command {
@@ -106,7 +106,7 @@ func recordProgram(command *cobra.Command, inputs inputFlags, program programFla
 	if command.Flags().Changed("ranks") {
 		targetArguments = append([]string{"--ranks", strconv.Itoa(program.rankCount)}, targetArguments...)
 	}
-	if _, err := recorder.ParseKinds(program.faults); err != nil {
+	if _, err := faults.ParseKinds(program.faults); err != nil {
 		return fmt.Errorf("--faults: %w", err)
 	} else if program.faults != "" {
 		targetArguments = append([]string{"--faults", program.faults}, targetArguments...)

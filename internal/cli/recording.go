@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"lakemoor.example/crashcut/internal/base/terminal"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // startSources is startProgress for a command that makes one job of each source.

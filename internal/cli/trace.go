@@ -13,12 +13,12 @@ import (
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/tracer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/sdk/script"
 )
 
 const checkerHelp = `The checker is stored in the trace, and is called as FILE IMAGE_DIRECTORY STDOUT_FILE, with a

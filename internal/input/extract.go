@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -17,7 +17,7 @@ const metadataServerPrefix = "metadata"
 // what records them again with the same schedule and disks.
 func ExtractWorkload(recorded *trace.Trace, directory string) (Source, recording.Disks, error) {
 	workload := recorded.Workload
-	if !script.IsRecordingOfRun(recorded) {
+	if !sourcetext.IsRecordingOfRun(recorded) {
 		return Source{}, recording.Disks{},
 			errors.New("the trace was not recorded from a workload script; record the program again and run 'crashcut check'")
 	}

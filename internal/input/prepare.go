@@ -10,12 +10,12 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 )
 
 // Preparer makes jobs of sources. It is safe for concurrent use.
@@ -65,7 +65,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	}
 	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
 	header, err := trace.ReadHeader(prepared.TracePath)
-	if kinds, _ := recorder.ParseKinds(p.Options.Faults); err == nil && len(kinds) > 0 {
+	if kinds, _ := faults.ParseKinds(p.Options.Faults); err == nil && len(kinds) > 0 {
 		err = requireScriptTrace(prepared.TracePath)
 	}
 	if err != nil {
@@ -100,7 +100,7 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 // requireScriptTrace returns an error unless a job can record further executions of the trace at path.
 func requireScriptTrace(path string) error {
 	recorded, err := trace.ReadFileWithoutData(path)
-	if err == nil && !script.IsRecordingOfRun(recorded) {
+	if err == nil && !sourcetext.IsRecordingOfRun(recorded) {
 		return errors.New(`--faults needs a script; for a Go program, pass it only to "crashcut record"`)
 	}
 	return err

@@ -14,8 +14,8 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/crashdump"
 	"lakemoor.example/crashcut/internal/base/recordbatch"
+	"lakemoor.example/crashcut/internal/base/terminal"
 	"lakemoor.example/crashcut/internal/job/recording"
-	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // RecorderPool records workloads with a trusted target, and reuses its processes. It is safe for concurrent use.

@@ -8,11 +8,11 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/version"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/sdk/script"
 )
 
 // unrecordedCost is the cost of a script, in addition to its length. It is that of a large job, so that the large jobs

@@ -1,140 +1,150 @@
-// Package recorder enumerates the faults of a job. Package sdk/record injects them.
-//
-// A fault happens while the job continues. The recorder is deterministic, so an execution with a fault equals the
-// baseline, which has none, up to the fault's position. The baseline therefore determines all faults:
-//
-//   - A server restarts before each of its events and after the last one, on its page cache or on each crash image.
-//     With several ranks, it is also killed after those have overtaken each of its responses.
-//   - Each disk call returns an error, after no effect, a part of it or all of it.
-//   - A rank is killed before each of its requests and collective calls.
-//
-// An execution with a fault in turn determines its variants; see RecordVariants.
 package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"strings"
-	"syscall"
+	"time"
 
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// The values of --faults.
+// After a fault, a call that takes more than callTimeout of virtual time or callExchangeLimit exchanges never returns.
 const (
-	ServerRestart = "server-restart"
-	IOError       = "io-error"
-	RankKill      = "rank-kill"
-	AllKinds      = ServerRestart + "," + IOError + "," + RankKill
+	callTimeout       = time.Hour
+	callExchangeLimit = 20_000
 )
 
-// The kinds of variants.
+// The damages of a trace.FaultConsequence. They are part of finding IDs.
 const (
-	// ServerLoss means that a crash also destroys a server's disk.
-	ServerLoss = "server-loss"
-	// PausedRestart is a ServerRestart with a Pause.
-	PausedRestart = "paused-restart"
+	damageHang          = "call never returns"
+	damageServerFailure = "server fails"
+	damageNextJob       = "next job fails"
 )
 
-// Fault is one fault at one position of the baseline. The zero value is none.
-type Fault struct {
-	Kind string
-	// Process is the index of the server or of the rank.
-	Process int
-	// Position counts, from the end of the setup, what precedes the fault: the events of the restarted server, the
-	// disk calls of all servers, or the requests and collective calls of the killed rank.
-	Position int
-
-	// Image is the disk of a restarted server. If it is nil, the event at Position is a response that never arrives: the server
-	// first serves the other ranks, and is then killed.
-	Image *CrashImage
-	// HasPauses selects the restart for Execution.Pauses, unless it has a Pause.
-	HasPauses bool
-	Pause     Pause
-
-	// Errno and Effect describe a failed disk call.
-	Errno  syscall.Errno
-	Effect Effect
+// consequenceError ends an execution with a trace.FaultConsequence on process.
+type consequenceError struct {
+	error
+	process int32
+	damage  string
 }
 
-// Execution is a recording with at most one fault.
-type Execution struct {
-	// Kind is that of the fault or of the variant.
-	Kind  string
-	Trace *trace.Trace
-	// DiskCalls and SendCounts cover the run of the first job, without the setup. SendCounts has the number of requests
-	// and collective calls of each rank.
-	DiskCalls  []DiskCall
-	SendCounts []int
-	// ExpendableServers is record.Job.ExpendableServers.
-	ExpendableServers []int
-	// Pauses are those during which another rank can run.
-	Pauses []Pause
+// faultInjector is the state of an execution that may have a fault.
+type faultInjector struct {
+	faults.Fault
+	execution    faults.Execution
+	isProgramBug func(error) bool
+	// hasHappened is whether the trace has the mark of the fault.
+	hasHappened, hasRestarted, isInNextJob bool
+	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
+	exchangeLimit    int
+	pauseDescription string
 }
 
-// RecordFunction records a job on new servers. Its first call must be that for the baseline, with the zero Fault.
-type RecordFunction func(fault Fault) (*Execution, error)
-
-// SearchFunction records and evaluates executions with faults.
-type SearchFunction func(record RecordFunction) error
-
-type searchKey struct{}
-
-// WithSearch returns a context with which record.RecordExecutions only calls search.
-func WithSearch(ctx context.Context, search SearchFunction) context.Context {
-	return context.WithValue(ctx, searchKey{}, search)
-}
-
-// GetSearch returns the argument of WithSearch, or nil.
-func GetSearch(ctx context.Context) SearchFunction {
-	search, _ := ctx.Value(searchKey{}).(SearchFunction)
-	return search
-}
-
-// ParseKinds returns the distinct elements of a comma-separated list, in a fixed order. "none" is the empty list.
-func ParseKinds(list string) ([]string, error) {
-	kinds, listed := strings.Split(AllKinds, ","), strings.Split(list, ",")
-	if list == "" || list == "none" {
-		return nil, nil
+// searchFaults calls search with a function that records job in this process. payloads is nil unless the job has run before.
+func searchFaults(ctx context.Context, job Job, payloads payloadPool, search faults.SearchFunction) error {
+	if job.StartRestartableServers != nil {
+		job.startServers = job.StartRestartableServers
 	}
-	for _, kind := range listed {
-		if !slices.Contains(kinds, kind) {
-			return nil, fmt.Errorf("the fault %.40q is not one of %s", kind, strings.Join(kinds, ", "))
+	exchangeLimit := 0
+	return search(func(fault faults.Fault) (*faults.Execution, error) {
+		endpoints, err := job.startServers()
+		if err != nil {
+			return nil, err
+		}
+		r := newRecorder(endpoints, job, plan{}, payloads)
+		r.fault = &faultInjector{Fault: fault, isProgramBug: job.IsProgramBug, exchangeLimit: exchangeLimit}
+		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
+		r.isFurtherExecution = fault.Kind != "" || payloads != nil
+		if err := r.runJobWithFault(ctx, job); err != nil {
+			return nil, err
+		}
+		if fault.Kind == "" {
+			exchangeLimit = r.profile.getRequestLimit()
+		}
+		r.fault.execution.Kind, r.fault.execution.ExpendableServers = fault.Kind, job.ExpendableServers
+		if fault.Pause != (faults.Pause{}) {
+			r.fault.execution.Kind = faults.PausedRestart
+			faults.ExtendDescription(&r.trace, r.fault.pauseDescription)
+		}
+		r.removeFailedCalls()
+		r.trace.Workload = job.Workload
+		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.
+		return &r.fault.execution, nil
+	})
+}
+
+func (r *recorder) runJobWithFault(ctx context.Context, job Job) error {
+	err := r.runJob(ctx, job, plan{})
+	consequence, isConsequence := errors.AsType[consequenceError](err)
+	switch {
+	case isConsequence && r.fault.hasHappened:
+		r.addFaultMark(consequence.process, trace.None, trace.FaultConsequence, consequence.Error())
+		r.trace.Events[len(r.trace.Events)-1].Path = consequence.damage
+		return nil
+	case err != nil && r.fault.hasHappened:
+		return fmt.Errorf("if %s: %w", r.trace.Execution.Description, err)
+	case err == nil && r.fault.Kind != "" && r.fault.Kind != faults.ServerLoss && !r.fault.hasHappened:
+		return errors.New("the job is not deterministic: an execution has not reached the position of its fault")
+	}
+	return err
+}
+
+func (r *recorder) addFaultMark(process, call int32, name, description string) {
+	mark := trace.Event{Op: trace.Mark, Process: process, Call: call, Offset: trace.FaultOffset, Name: name, Data: []byte(description)}
+	r.addEvent(mark)
+}
+
+// beginFault notes the description of the fault, with the client call in progress, and returns it.
+func (r *recorder) beginFault(description string, call int32) string {
+	r.fault.hasHappened, r.trace.Execution.Description = true, description+r.describeCall(",", call)
+	return r.trace.Execution.Description
+}
+
+// describeCall returns the empty string if call is trace.None.
+func (r *recorder) describeCall(prefix string, call int32) string {
+	if call == trace.None {
+		return ""
+	}
+	site := r.trace.Sites[r.trace.Calls[call].Site]
+	return fmt.Sprintf("%s in the %s at %s:%d", prefix, r.trace.Calls[call].Name, site.File, site.Line)
+}
+
+// IsInFaultSearch reports whether rank belongs to an execution with a fault, or to the baseline of one.
+func IsInFaultSearch(rank Rank) bool {
+	traced, isTraced := rank.(*tracedRank)
+	return isTraced && traced.recorder.fault != nil
+}
+
+func (r *recorder) isAfterFault() bool { return r.fault != nil && r.fault.hasHappened }
+
+// isFaultPending reports whether the execution has a fault of the given kind on process that can still happen.
+func (r *recorder) isFaultPending(kind string, process int) bool {
+	return r.fault != nil && !r.isSetup && !r.fault.hasHappened && r.fault.Kind == kind && r.fault.Process == process
+}
+
+// runNextJob runs job.RunNextJob on rank 0, after all ranks have ended.
+func (r *recorder) runNextJob(ctx context.Context, job Job) error {
+	if err := r.restartIfDue(r.fault.Process, trace.None); err != nil {
+		return err
+	}
+	first := r.ranks[0].process
+	for _, rank := range r.ranks[1:] {
+		r.addReceive(first, trace.None, r.addSend(rank.process, trace.None))
+	}
+	r.addFaultMark(first, trace.None, trace.NextJob, "")
+	r.fault.isInNextJob, r.gather = true, nil
+	var earlierCalls []Call
+	for index, call := range r.trace.Calls {
+		if !r.failedCalls[int32(index)] {
+			earlierCalls = append(earlierCalls, call)
 		}
 	}
-	return slices.DeleteFunc(kinds, func(kind string) bool { return !slices.Contains(listed, kind) }), nil
-}
-
-// FaultList is the faults of one baseline, in an order that depends only on that.
-type FaultList struct {
-	Faults []Fault
-	// IsBounded is whether a server has more than StateLimit crash states at some position.
-	IsBounded bool
-}
-
-// ListFaults returns the faults of the given kinds. A ServerLoss, which has no other fault, is the first.
-func ListFaults(baseline *Execution, kinds []string) (list FaultList, err error) {
-	if slices.Contains(kinds, ServerRestart) && len(baseline.ExpendableServers) > 0 {
-		list.Faults = append(list.Faults, Fault{Kind: ServerLoss})
-	}
-	if slices.Contains(kinds, IOError) {
-		hasWritten := map[int]bool{}
-		for position, call := range baseline.DiskCalls {
-			hasWritten[call.Server] = hasWritten[call.Server] || call.Op == trace.Write
-			list.Faults = append(list.Faults, call.listErrors(position, hasWritten[call.Server])...)
+	return r.runRanks(ctx, 1, func(rank Rank) error {
+		if job.RunNextJob == nil {
+			return nil
 		}
-	}
-	for server := 0; err == nil && slices.Contains(kinds, ServerRestart) && server < len(baseline.Trace.Servers); server++ {
-		err = list.addRestarts(baseline.Trace, server)
-	}
-	if slices.Contains(kinds, ServerRestart) && len(baseline.SendCounts) > 1 {
-		list.addLostResponses(baseline.Trace)
-	}
-	for rank := 0; slices.Contains(kinds, RankKill) && rank < len(baseline.SendCounts); rank++ {
-		for position := range baseline.SendCounts[rank] {
-			list.Faults = append(list.Faults, Fault{Kind: RankKill, Process: rank, Position: position})
-		}
-	}
-	return list, err
+		return job.RunNextJob(rank, earlierCalls)
+	})
 }

@@ -12,8 +12,8 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/fsview"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -42,12 +42,12 @@ type Definition struct {
 	FileAccess *FileAccess
 }
 
-// WriteTrace is record.WriteTrace for a trace that also names the disk format and the calls.
+// WriteTrace is recorder.WriteTrace for a trace that also names the disk format and the calls.
 func (d Definition) WriteTrace(path string, executions ...*trace.Trace) error {
 	for _, recorded := range executions {
 		d.declareSystem(recorded)
 	}
-	return record.WriteTrace(path, executions[0], executions[1:]...)
+	return recorder.WriteTrace(path, executions[0], executions[1:]...)
 }
 
 func (d Definition) declareSystem(recorded *trace.Trace) {
@@ -63,9 +63,9 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	}
 	ctx := context.Background()
 	if request.MustDefer {
-		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newDeferringSelector})
+		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newDeferringSelector})
 	} else if request.MayDefer {
-		ctx = s.definition.addStage(ctx, record.Stage{NewSelector: s.definition.newCheapSelector})
+		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newCheapSelector})
 	}
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	if err != nil {

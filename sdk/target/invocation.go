@@ -13,7 +13,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/job/protocol"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 const (
@@ -101,5 +101,5 @@ func (c *connection) restoreInputs(files map[string][]byte, hasProgram bool) err
 	}
 	state := invocation.ResumeVariable + "=" + fmt.Sprintf(resumeFormat, c.output.Fd(), c.sentLength, c.received)
 	resumed := exec.Cmd{Env: slices.Concat(os.Environ(), invocation.DecodeList(environment), []string{state})}
-	return unix.Exec(record.ExecutablePath, slices.Concat(os.Args[:1], invocation.DecodeList(arguments)), resumed.Environ())
+	return unix.Exec(recorder.ExecutablePath, slices.Concat(os.Args[:1], invocation.DecodeList(arguments)), resumed.Environ())
 }

@@ -11,8 +11,8 @@ import (
 	"lakemoor.example/crashcut/internal/job/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -20,7 +20,7 @@ import (
 const (
 	// deferredSize is the result of measureSize from which the selection takes about half a second.
 	deferredSize = 24_000
-	// sizeLimit is the record.Stage.SizeLimit that server processes reach in about a quarter of a second.
+	// sizeLimit is the recorder.Stage.SizeLimit that server processes reach in about a quarter of a second.
 	sizeLimit = 10_000
 	// recordingFactor is the work of a unit of the selection, relative to that of the first execution, which it records
 	// again.
@@ -62,8 +62,8 @@ func (d Definition) getOracle() judge.Oracle {
 	}
 }
 
-// NewSelector is a record.Job.NewSelector. It needs BuildClientPhases.
-func (d Definition) NewSelector(first *Trace) record.Selector { return d.newSelector(first, 0) }
+// NewSelector is a recorder.Job.NewSelector. It needs BuildClientPhases.
+func (d Definition) NewSelector(first *Trace) recorder.Selector { return d.newSelector(first, 0) }
 
 // newSelector returns a selector that defers its rest after about unitWork beyond its recordings, unless that is 0.
 func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Selector {
@@ -75,15 +75,15 @@ func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Sele
 	return selector
 }
 
-// NewRecordingContext returns the context for record.RecordExecutions in the target's record command. If a job has
+// NewRecordingContext returns the context for recorder.RecordExecutions in the target's record command. If a job has
 // started that command, a costly selection is then left to other work units. It needs RecordWorkload and
 // BuildClientPhases.
 func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 	switch os.Getenv(protocol.DeferralVariable) {
 	case protocol.MayDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: d.newCheapSelector, Storage: record.StorageRecordedNow, SizeLimit: sizeLimit})
+		return d.addStage(ctx, recorder.Stage{NewSelector: d.newCheapSelector, Storage: recorder.StorageRecordedNow, SizeLimit: sizeLimit})
 	case protocol.MustDefer:
-		return d.addStage(ctx, record.Stage{NewSelector: d.newDeferringSelector, Storage: record.StorageRecordedNow, SkipsDryRun: true})
+		return d.addStage(ctx, recorder.Stage{NewSelector: d.newDeferringSelector, Storage: recorder.StorageRecordedNow, SkipsDryRun: true})
 	}
 	return ctx
 }
@@ -91,24 +91,24 @@ func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
 // deferringSelector leaves the whole search of schedules to SelectExecutions.
 type deferringSelector struct{ *judge.Selector }
 
-func (deferringSelector) SelectSchedules(context.Context, *record.ClassRecorder) (record.Selection, error) {
-	return record.Selection{IsDeferred: true}, nil
+func (deferringSelector) SelectSchedules(context.Context, *recorder.ClassRecorder) (recorder.Selection, error) {
+	return recorder.Selection{IsDeferred: true}, nil
 }
 
-func (d Definition) newDeferringSelector(first *Trace) record.Selector {
+func (d Definition) newDeferringSelector(first *Trace) recorder.Selector {
 	return deferringSelector{d.newSelector(first, 0)}
 }
 
 // addStage returns ctx if the target cannot answer SelectExecutions.
-func (d Definition) addStage(ctx context.Context, stage record.Stage) context.Context {
+func (d Definition) addStage(ctx context.Context, stage recorder.Stage) context.Context {
 	if d.RecordWorkload == nil || d.BuildClientPhases == nil {
 		return ctx
 	}
-	return record.WithStage(ctx, stage)
+	return recorder.WithStage(ctx, stage)
 }
 
 // newCheapSelector is NewSelector, but defers a selection that would take long.
-func (d Definition) newCheapSelector(first *Trace) record.Selector {
+func (d Definition) newCheapSelector(first *Trace) recorder.Selector {
 	if measureSize(first) >= deferredSize {
 		return d.newDeferringSelector(first)
 	}
@@ -142,11 +142,11 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.
 // observedSelector keeps the result of SelectSchedules.
 type observedSelector struct {
 	*judge.Selector
-	selection record.Selection
+	selection recorder.Selection
 }
 
-func (o *observedSelector) SelectSchedules(ctx context.Context, recorder *record.ClassRecorder) (_ record.Selection, err error) {
-	o.selection, err = o.Selector.SelectSchedules(ctx, recorder)
+func (o *observedSelector) SelectSchedules(ctx context.Context, classRecorder *recorder.ClassRecorder) (_ recorder.Selection, err error) {
+	o.selection, err = o.Selector.SelectSchedules(ctx, classRecorder)
 	return o.selection, err
 }
 
@@ -156,7 +156,7 @@ func (s *service) continueSelection(request protocol.SelectionRequest, unitWork 
 	if err != nil {
 		return result, err
 	}
-	stage := record.Stage{NewSelector: func(first *Trace) record.Selector {
+	stage := recorder.Stage{NewSelector: func(first *Trace) recorder.Selector {
 		selector.Selector = s.definition.newSelector(first, unitWork)
 		if selector.IsDeferred = true; progress != nil {
 			selector.Progress, selector.Outcomes, selector.Range = *progress, outcomes, judge.Range(request.Part)
@@ -165,11 +165,11 @@ func (s *service) continueSelection(request protocol.SelectionRequest, unitWork 
 	}}
 	stage.OnlySelects = progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
 	if request.HasStorageExecutions {
-		stage.Storage = record.StorageRecordedEarlier
+		stage.Storage = recorder.StorageRecordedEarlier
 	}
 	executions, err := s.definition.RecordWorkload(s.definition.addStage(context.Background(), stage), request.Workload, request.Servers)
 	switch {
-	case selector.Selector == nil && err != nil && !record.IsLateError(err):
+	case selector.Selector == nil && err != nil && !recorder.IsLateError(err):
 		return protocol.SelectionResult{FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
 	case selector.Selector == nil || err != nil:
 		return result, err

@@ -8,7 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -51,14 +51,14 @@ func (s *service) validateOracle(explored exploration) error {
 	return nil
 }
 
-// labelSearch is a record.Selector that only deletes the labels which a class marks.
+// labelSearch is a recorder.Selector that only deletes the labels which a class marks.
 type labelSearch struct {
-	record.Selector
+	recorder.Selector
 	labels []string
 }
 
-func (l *labelSearch) SelectSchedules(ctx context.Context, recorder *record.ClassRecorder) (record.Selection, error) {
-	return record.Selection{IsDeferred: true}, recorder.VisitClasses(ctx, func(recorded *Trace) bool {
+func (l *labelSearch) SelectSchedules(ctx context.Context, classRecorder *recorder.ClassRecorder) (recorder.Selection, error) {
+	return recorder.Selection{IsDeferred: true}, classRecorder.VisitClasses(ctx, func(recorded *Trace) bool {
 		for index := range recorded.Events {
 			if event := &recorded.Events[index]; event.Op == trace.Mark && !event.IsRankError() {
 				l.labels = slices.DeleteFunc(l.labels, func(label string) bool { return label == event.Name })
@@ -75,9 +75,9 @@ func (s *service) findUnmarkedLabel(vacuous task.VacuousCheckError) error {
 	}
 	first, search := s.graph.Trace, &labelSearch{labels: slices.Sorted(maps.Keys(vacuous.LabelErrors))}
 	if s.definition.RecordWorkload != nil && s.definition.BuildClientPhases != nil && first.Execution.HasContractVerdict() {
-		stage := record.Stage{NewSelector: func(*Trace) record.Selector { return search }, OnlySelects: true}
+		stage := recorder.Stage{NewSelector: func(*Trace) recorder.Selector { return search }, OnlySelects: true}
 		// After an error, the labels stay unmarked.
-		_, _ = s.definition.RecordWorkload(record.WithStage(context.Background(), stage), first.Workload, first.Servers)
+		_, _ = s.definition.RecordWorkload(recorder.WithStage(context.Background(), stage), first.Workload, first.Servers)
 	}
 	if len(search.labels) == 0 {
 		return nil

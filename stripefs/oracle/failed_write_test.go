@@ -6,7 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/record"
@@ -31,10 +31,10 @@ func TestChecksumOfAFailedWriteStaysLazy(t *testing.T) {
 		return err
 	}
 	var failed *trace.Trace
-	ctx := recorder.WithSearch(t.Context(), func(recordFault recorder.RecordFunction) error {
-		baseline := testutil.RequireValue(recordFault(recorder.Fault{}))(t)
-		for _, fault := range testutil.RequireValue(recorder.ListFaults(baseline, []string{recorder.IOError}))(t).Faults {
-			if baseline.DiskCalls[fault.Position].Op == trace.Write && fault.Effect == recorder.NoEffect {
+	ctx := faults.WithSearch(t.Context(), func(recordFault faults.RecordFunction) error {
+		baseline := testutil.RequireValue(recordFault(faults.Fault{}))(t)
+		for _, fault := range testutil.RequireValue(faults.ListFaults(baseline, []string{faults.IOError}))(t).Faults {
+			if baseline.DiskCalls[fault.Position].Op == trace.Write && fault.Effect == faults.NoEffect {
 				failed = testutil.RequireValue(recordFault(fault))(t).Trace
 			}
 		}

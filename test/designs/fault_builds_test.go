@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/input/suite"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/mutants"
 	"lakemoor.example/crashcut/test/mutants/overlay"
@@ -62,7 +62,7 @@ func TestFaultWorkloadsFindFormerMisses(t *testing.T) {
 			if err := os.WriteFile(scriptPath, []byte(scripts[bug.Workload]), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			result := runCheck(t, bug, "-j", "1", "--faults", recorder.AllKinds, "--fail-fast", scriptPath)[0]
+			result := runCheck(t, bug, "-j", "1", "--faults", faults.AllKinds, "--fail-fast", scriptPath)[0]
 			requireExpectedFinding(t, bug, result.Findings)
 		})
 	}

@@ -17,7 +17,7 @@ type Fault struct {
 
 const (
 	explorePackage, guardPackage, diskPackage = "internal/class/explore/", "internal/class/guard/", "internal/class/lazydisk/"
-	lazyPackage, countPackage                 = "sdk/check/internal/lazy/", "internal/count/statespace/"
+	lazyPackage, countPackage                 = "internal/class/lazy/", "internal/count/statespace/"
 )
 
 func replaceText(file, function, old, replacement string) overlay.Edit {

@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/execution"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/mutants/overlay"
 	"lakemoor.example/crashcut/test/testutil"
@@ -30,7 +30,7 @@ var (
 // evaluateFaults runs all units of the workload with the given index in suite.GetFaultSuite.
 func evaluateFaults(t *testing.T, targetPath string, index int) report.Summary {
 	blobs := execution.NewLocalBlobs(t.TempDir())
-	spec := job.Spec{Target: testutil.RequireValue(blobs.AddFile(targetPath))(t), Options: job.Options{Suite: suite.Full, Faults: recorder.AllKinds}}
+	spec := job.Spec{Target: testutil.RequireValue(blobs.AddFile(targetPath))(t), Options: job.Options{Suite: suite.Full, Faults: faults.AllKinds}}
 	type suiteRange struct{ Version, Start, End, LeafLength int }
 	type faultArguments struct{ Workloads suiteRange }
 	runner := execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: t.TempDir()}

@@ -8,7 +8,7 @@ import (
 func TestMajorityOfPagesIsTalliedExactly(t *testing.T) {
 	t.Parallel()
 	finding := requireOneFinding(t, "--executions", "1", "--tally-budget", "3000", "--skip-fix-tests",
-		"../../sdk/check/testdata/readers/count-majority.fail.star")
+		"../../internal/class/check/testdata/readers/count-majority.fail.star")
 	// A state fails if fewer than 32 of 64 pages persist, with or without the checksum's sector.
 	expected := new(big.Int)
 	for pageCount := range int64(32) {

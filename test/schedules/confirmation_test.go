@@ -9,7 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -22,12 +22,12 @@ func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (exec
 	t.Helper()
 	job := testutil.RequireValue(workload.LoadScript(t.Context(), first.Workload))(t).NewJob(t.Context())
 	job.Placement, job.Workload = stripefs.GetPlacement(), first.Workload
-	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return workload.StartServers(first.Servers) })
-	class := testutil.RequireValue(recorder.RecordClass(t.Context(), schedule.NewSearch(0).TakeTasks()[0]))(t)
+	classRecorder := job.NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(first.Servers) })
+	class := testutil.RequireValue(classRecorder.RecordClass(t.Context(), schedule.NewSearch(0).TakeTasks()[0]))(t)
 	for index := range 16 {
-		servers, priorities := record.Assignment{}, random.Perm(job.RankCount)
+		servers, priorities := recorder.Assignment{}, random.Perm(job.RankCount)
 		for bit, path := range []string{"/a", "/b", "/c"} {
-			servers[record.CreationKey{Path: path}] = index >> bit & 1
+			servers[recorder.CreationKey{Path: path}] = index >> bit & 1
 		}
 		selectStep := func(enabled []int) int {
 			if random.IntN(16) == 0 {
@@ -40,7 +40,7 @@ func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (exec
 		}
 		executions = append(
 			executions,
-			testutil.RequireValue(recorder.RecordLinearization(t.Context(), class, selectStep, servers))(t),
+			testutil.RequireValue(classRecorder.RecordLinearization(t.Context(), class, selectStep, servers))(t),
 		)
 	}
 	return executions

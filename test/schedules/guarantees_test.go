@@ -5,8 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/finding"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
@@ -66,8 +66,8 @@ func TestGraphHasTheSizesOfASegmentedWrite(t *testing.T) {
 			testutil.RequireValue(session.Create("/file", stripefs.GetDefaultLayout()))(t)
 			client := session.GetClient()
 			file := testutil.RequireValue(client.LookupPath("/file"))(t)
-			write := record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Data: data}
-			return session.TraceCall(write, func(*record.Call) error {
+			write := recorder.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Data: data}
+			return session.TraceCall(write, func(*recorder.Call) error {
 				err := client.Write(file, data[:firstLength], 0)
 				return errors.Join(err, client.Write(file, data[firstLength:], int64(firstLength)))
 			})
@@ -92,8 +92,8 @@ func TestOrderInASectorIsWithdrawnFromAClientThatDelaysAWrite(t *testing.T) {
 				offsets = [][]int64{{}, {1, 0}}
 			}
 			writeByte := func(offset int64) error {
-				write := record.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Offset: offset, Data: []byte("x")}
-				return session.TraceCall(write, func(*record.Call) (err error) {
+				write := recorder.Call{Name: "write", Path: "/file", FileID: uint64(file.ID), Offset: offset, Data: []byte("x")}
+				return session.TraceCall(write, func(*recorder.Call) (err error) {
 					for _, sent := range offsets[offset] {
 						err = errors.Join(err, client.Write(file, write.Data, sent))
 					}
@@ -119,8 +119,8 @@ func TestOrderOfATruncateIsWithdrawnFromAClientThatRemovesTheLastPageFirst(t *te
 			err := created.WriteAt(bytes.Repeat([]byte("x"), 2*trace.PageSize), 0)
 			client := session.GetClient()
 			file := testutil.RequireValue(client.LookupPath("/file"))(t)
-			truncate := record.Call{Name: "truncate", Path: "/file", FileID: uint64(file.ID)}
-			return errors.Join(err, created.Sync(), session.TraceCall(truncate, func(*record.Call) error {
+			truncate := recorder.Call{Name: "truncate", Path: "/file", FileID: uint64(file.ID)}
+			return errors.Join(err, created.Sync(), session.TraceCall(truncate, func(*recorder.Call) error {
 				return errors.Join(client.Truncate(file, firstSize), client.Truncate(file, 0))
 			}))
 		}

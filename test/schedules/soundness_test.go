@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/testutil"
@@ -52,14 +52,14 @@ func TestGraphOfAnExecutionHasItsOutcomes(t *testing.T) {
 }
 
 // listClasses returns all classes of the script of first.
-func listClasses(t *testing.T, first *trace.Trace, search *schedule.Search) (classes []*record.Class) {
+func listClasses(t *testing.T, first *trace.Trace, search *schedule.Search) (classes []*recorder.Class) {
 	t.Helper()
 	job := testutil.RequireValue(workload.LoadScript(t.Context(), first.Workload))(t).NewJob(t.Context())
 	job.Workload = first.Workload
-	recorder := job.NewClassRecorder(func() ([]record.Endpoint, error) { return workload.StartServers(first.Servers) })
+	classRecorder := job.NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(first.Servers) })
 	for !search.GetBound().IsComplete {
 		for _, task := range search.TakeTasks() {
-			if class := testutil.RequireValue(recorder.RecordClass(t.Context(), task))(t); search.AddResult(class.Result) {
+			if class := testutil.RequireValue(classRecorder.RecordClass(t.Context(), task))(t); search.AddResult(class.Result) {
 				classes = append(classes, class)
 			}
 		}

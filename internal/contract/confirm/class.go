@@ -9,7 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -17,9 +17,9 @@ const noNode persistence.Node = -1
 
 // classIndex relates the nodes of a contract graph to the steps and servers of the recorded execution of its class.
 type classIndex struct {
-	*record.Class
+	*recorder.Class
 	graph     *graph.Graph
-	placement record.Placement
+	placement recorder.Placement
 	rootID    uint64
 	// predecessors has the direct ones of each step, with program order and barriers.
 	predecessors [][]int
@@ -39,14 +39,14 @@ type locatedChange struct {
 	node      persistence.Node
 	isData    bool
 	stepIndex int
-	// isGuaranteed means that record.Placement.HasLocalChanges applies to it, on a disk that orders such calls.
+	// isGuaranteed means that recorder.Placement.HasLocalChanges applies to it, on a disk that orders such calls.
 	isGuaranteed bool
-	// needsSyncedLength means that record.Placement.DiscardsUnsyncedData applies to its data, which starts at offset.
+	// needsSyncedLength means that recorder.Placement.DiscardsUnsyncedData applies to its data, which starts at offset.
 	needsSyncedLength bool
 	offset            int64
 }
 
-func newClassIndex(class *record.Class, g *graph.Graph, placement record.Placement) *classIndex {
+func newClassIndex(class *recorder.Class, g *graph.Graph, placement recorder.Placement) *classIndex {
 	callCount := len(class.Trace.Calls)
 	x := &classIndex{
 		Class: class, graph: g, placement: placement, callNodes: make([][]persistence.Node, callCount),

@@ -8,7 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 // nodeWork is the work of visiting a node, a step or a literal.
@@ -41,7 +41,7 @@ type attempt struct {
 }
 
 // NewConfirmer returns the confirmer of class, whose contract graph is g.
-func NewConfirmer(class *record.Class, g *graph.Graph, placement record.Placement, servers Servers) *Confirmer {
+func NewConfirmer(class *recorder.Class, g *graph.Graph, placement recorder.Placement, servers Servers) *Confirmer {
 	return &Confirmer{index: newClassIndex(class, g, placement), servers: servers}
 }
 

@@ -9,8 +9,8 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/fsview"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -42,7 +42,7 @@ type evaluation struct {
 	ctx      context.Context //nolint:containedctx // An evaluation lasts for one call of evaluateItem.
 	selector *Selector
 	item     Item
-	class    *record.Class
+	class    *recorder.Class
 	// hasRestart is valid after addCauses.
 	hasRestart bool
 	// isReplaceable means that the last retained execution is that of retainNewBehavior.
@@ -59,7 +59,7 @@ func (s *Selector) evaluateItem(ctx context.Context, item Item) (Outcome, error)
 		return Outcome{}, nil
 	}
 	class, err := s.recorder.RecordClass(ctx, item.Task)
-	if _, isLimit := errors.AsType[record.LimitError](err); isLimit {
+	if _, isLimit := errors.AsType[recorder.LimitError](err); isLimit {
 		return Outcome{IsUnrecorded: true, Limits: []string{err.Error()}}, nil
 	} else if err != nil {
 		return Outcome{}, err

@@ -10,8 +10,8 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/finding"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -42,7 +42,7 @@ func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err 
 		return false, nil // It is the first execution.
 	}
 	recorded, err := confirm.RecordPlan(e.ctx, e.selector.recorder, e.class, plan)
-	if errors.Is(err, record.ErrNondeterminism) { // The requests of another placement may decide a race differently.
+	if errors.Is(err, recorder.ErrNondeterminism) { // The requests of another placement may decide a race differently.
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -7,9 +7,9 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/script"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )

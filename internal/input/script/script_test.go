@@ -1,63 +1,52 @@
 package script
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
-const (
-	sampleMain = `load("library.star", "read_size")
-SIZES = [1]
-SIZES.append(2)
-def run(io, rank):
-    while rank:
-        io.write(io.create("/a", stripe_count = 1),
-                 0, "x")
-def check(io):
-    if read_size(io) not in SIZES:
-        fail("size")
-`
-	sampleLibrary = "def read_size(io):\n    return io.size('/a')\ndef unused(): pass\n"
-)
-
-func parseSample(replacements ...string) *Script {
-	replacer := strings.NewReplacer(replacements...)
-	return ParseWorkload(trace.Workload{Main: "main.star", Files: map[string][]byte{
-		"main.star": []byte(replacer.Replace(sampleMain)), "library.star": []byte(replacer.Replace(sampleLibrary)),
-	}})
+func requireLoadResult(t *testing.T, source, expected string) {
+	t.Helper()
+	files := map[string][]byte{"main.star": []byte(source), "wide.star": []byte("\xff\xfex\x00=\x001\x00")}
+	_, err := Load(t.Context(), trace.Workload{Main: "main.star", Files: files})
+	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		t.Errorf("loading %q returned %v, expected %q", source, err, expected)
+	}
 }
 
-func TestReachableCodeChangesOnlyWithTheCheck(t *testing.T) {
-	original := parseSample().FormatReachableCode("check")
-	for _, test := range []struct {
-		old, replacement string
-		changesCheck     bool
-	}{
-		{"\n", " # comment\r\n\r\n", false},
-		{"load(", "\uFEFFload(", false},
-		{`"x"`, `"y"`, false},
-		{"unused(): pass", "unused(): return 1", false},
-		{"'/a'", `"/a"`, false},
-		{"'/a'", "'/b'", true},
-		{"append(2)", "append(3)", true},
-		{"not in", "in", true},
+func TestEndlessLoopStopsAtTheStepLimit(t *testing.T) {
+	defer func(limit uint64) { maximumStepCount = limit }(maximumStepCount)
+	maximumStepCount = 10_000
+	requireLoadResult(t, "while True: pass\n", "main.star:1: Starlark computation cancelled: more than 10000 interpreter steps")
+}
+
+func TestUTF16IsNamed(t *testing.T) {
+	requireLoadResult(t, "load('wide.star', 'x')\n", "wide.star is encoded as UTF-16")
+	for _, source := range []string{"\xfe\xff\x00x", "x\x00=\x001\x00", "\x00x\x00=\x001"} {
+		requireLoadResult(t, source, "main.star is encoded as UTF-16")
+	}
+}
+
+func TestNULByteIsRejected(t *testing.T) {
+	requireLoadResult(t, "x = 1\n# comment\x00\ndef check(io): fail()\n", "main.star:2: unexpected NUL byte")
+}
+
+func TestMisnamedCheckIsRejected(t *testing.T) {
+	for source, expected := range map[string]string{
+		"\ndef Check(io): pass\n":                          "main.star:2: Check is never called",
+		"def verify(fs): pass\n":                           "verify is never called",
+		"def verify(io, rank): pass\n":                     "verify is never called",
+		"def check_files(io): io.size('/f')\n":             "check_files is never called",
+		"def after_crash(io): io.expect('/f', 0, 'x')\n":   "after_crash is never called",
+		"def chek(io):\n    while True: fail('lost')\n":    "chek is never called",
+		"def verify(io): pass\ncheck = verify\n":           "",
+		"def verify(io): pass\ndef run(io, r): verify(io)": "",
+		"def sync_root(io): io.fsync_dir('/')\n":           "",
+		"def get_checksum(data): return 0\n":               "",
+		"def restart(io): fail('lost')\n":                  "",
 	} {
-		if isChanged := parseSample(test.old, test.replacement).FormatReachableCode("check") != original; isChanged != test.changesCheck {
-			t.Errorf("%+v: isChanged = %t", test, isChanged)
-		}
-	}
-	if code := parseSample("def check", "def other").FormatReachableCode("check"); code != "" {
-		t.Errorf("a script without a check has the code %q", code)
-	}
-}
-
-func TestListIdentifiers(t *testing.T) {
-	for line, expected := range map[int][]string{5: {"rank"}, 7: {"io", "write", "io", "create"}, 99: nil} {
-		if actual := parseSample().ListIdentifiers("main.star", line); !slices.Equal(actual, expected) {
-			t.Errorf("line %d: identifiers = %q, expected %q", line, actual, expected)
-		}
+		requireLoadResult(t, source, expected)
 	}
 }

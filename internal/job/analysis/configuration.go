@@ -8,7 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/invocation"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -24,7 +24,7 @@ var workloadNames = []string{"ranks", "setup", "run", "restart"}
 
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
-	source := script.ParseWorkload(recorded.Workload).IncludeIndirectWrites()
+	source := sourcetext.ParseWorkload(recorded.Workload).IncludeIndirectWrites()
 	var checker []byte
 	if recorded.HasCheckerProgram() {
 		checker = recorded.Checker
@@ -34,7 +34,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		checker = slices.Concat(checker, spec.Target[:], files[invocation.ArgumentsFile], files[invocation.LocalFilesFile], files[invocation.EnvironmentFile])
 	}
 	checkerHash, workload := hashCode(checker), []byte(source.FormatUndocumentedCode(workloadNames...))
-	if !script.IsRecordingOfRun(recorded) {
+	if !sourcetext.IsRecordingOfRun(recorded) {
 		workload = append(workload, formatCalls(recorded)...)
 	}
 	configuration := report.Configuration{
@@ -46,7 +46,7 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		CheckHash:      hashCode([]byte(source.FormatReachableCode("check", "restart") + checkerHash)),
 		AssertionHash:  hashCode([]byte(source.FormatUndocumentedCode("check") + checkerHash)),
 		WorkloadHash:   digest.HashBytes(workload).String(),
-		IsScript:       script.IsRecordingOfRun(recorded),
+		IsScript:       sourcetext.IsRecordingOfRun(recorded),
 	}
 	if configuration.IsScript {
 		unsynchronized := source.OmitSynchronization().IncludeIndirectWrites()

@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -56,9 +56,9 @@ func (a faultArguments) newUnit() job.Unit {
 // listFaultKinds returns the faults that spec selects. A suite has all by default.
 func listFaultKinds(spec job.Spec) ([]string, error) {
 	if spec.Options.Suite != "" {
-		return recorder.ParseKinds(cmp.Or(spec.Options.Faults, recorder.AllKinds))
+		return faults.ParseKinds(cmp.Or(spec.Options.Faults, faults.AllKinds))
 	}
-	return recorder.ParseKinds(spec.Options.Faults)
+	return faults.ParseKinds(spec.Options.Faults)
 }
 
 // addFaultUnit starts the faults of a job that is no suite, in the last root unit, which has the given result.
@@ -71,7 +71,7 @@ func addFaultUnit(spec job.Spec, result *job.Result) {
 		return
 	}
 	if kinds, _ := listFaultKinds(spec); len(kinds) == 0 {
-		result.Summary.AddCoverage(report.CoverageEntry{Kind: recorder.Coverage, Text: "no server, disk call or rank fails before the crash"})
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: faults.Coverage, Text: "no server, disk call or rank fails before the crash"})
 		return
 	} else if spec.Options.Suite != "" {
 		return

@@ -10,7 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
@@ -43,7 +43,7 @@ type fixUnit struct {
 	environment job.Environment
 	// original is the first execution of the job, and source its script.
 	original *trace.Trace
-	source   *script.Script
+	source   *sourcetext.Script
 	// earlyTrials are those of startEarlyTrials, while the findings of the unchanged script are diagnosed.
 	earlyTrials []repair.Trial
 	statistics  report.Statistics
@@ -65,8 +65,8 @@ func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Sub
 	if len(search.Untested) == 0 || u.spec.Execution > 0 || u.spec.Options.SkipCounting || u.spec.Options.Suite != "" {
 		return nil
 	}
-	recorded, source := u.graph.Trace, script.ParseWorkload(u.graph.Trace.Workload)
-	if !script.IsRecordingOfRun(recorded) || countWrittenBytes(recorded) > maximumWrittenBytes {
+	recorded, source := u.graph.Trace, sourcetext.ParseWorkload(u.graph.Trace.Workload)
+	if !sourcetext.IsRecordingOfRun(recorded) || countWrittenBytes(recorded) > maximumWrittenBytes {
 		return nil
 	}
 	for _, found := range findings {
@@ -113,7 +113,7 @@ func newFixHandler[T any](kind job.Kind[T], execute func(*fixUnit, T, job.Unit) 
 			if u.original, err = u.readExecution(spec.Trace, 0); err != nil {
 				return result, err
 			}
-			u.source = script.ParseWorkload(u.original.Workload)
+			u.source = sourcetext.ParseWorkload(u.original.Workload)
 			result, err = execute(u, arguments, unit)
 			result.Summary.Statistics = u.statistics
 			return convertDisagreement(result, err)
@@ -133,7 +133,7 @@ func (u *fixUnit) readExecution(hash digest.Hash, execution int) (*trace.Trace, 
 
 func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result job.Result, err error) {
 	search := newFixSearch(findings, u.original)
-	if !script.IsRecordingOfRun(u.original) {
+	if !sourcetext.IsRecordingOfRun(u.original) {
 		return job.Result{Advice: search.Untested}, nil
 	}
 	if countWrittenBytes(u.original) > maximumWrittenBytes {

@@ -8,7 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
@@ -85,7 +85,7 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 		return result, err
 	}
 	// A sync has no side effect in the script, so it can only select another of the schedules.
-	if slices.ContainsFunc(request.Insertions, script.Insertion.IsBarrier) {
+	if slices.ContainsFunc(request.Insertions, sourcetext.Insertion.IsBarrier) {
 		if isUnchanged, err := u.compareEffects(tracePath); err != nil {
 			return result, err
 		} else if !isUnchanged {

@@ -1,8 +1,8 @@
 package analysis
 
 import (
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/script"
 )
 
 // A check that parses takes about 0.4 s for parsedNodesPerShard nodes. Each shard loads the whole trace, so more than

@@ -14,7 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/target"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -54,7 +54,7 @@ func newPooledRunner(t *testing.T, executor job.Executor) (execution.Runner, fun
 	return runner, func(path string) job.Spec {
 		tracePath := runner.ScratchRoot + path
 		recorded := tracetest.NewSingleServer("unordered", nil, []trace.Event{{Op: trace.Create, Path: path}})
-		if err := record.WriteTrace(tracePath, recorded); err != nil {
+		if err := recorder.WriteTrace(tracePath, recorded); err != nil {
 			t.Fatal(err)
 		}
 		return job.Spec{Trace: testutil.RequireValue(blobs.AddFile(tracePath))(t), Target: testutil.RequireValue(blobs.AddFile(os.Args[0]))(t)}

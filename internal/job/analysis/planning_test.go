@@ -8,7 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -25,7 +25,7 @@ func TestParentRunsOnlyAFirstUnitThatDoesNotExplore(t *testing.T) {
 		recorded := tracetest.NewSingleServer("unordered", []trace.Event{create}, slices.Repeat([]trace.Event{write}, plannedEventCount))
 		recorded.Servers[0].SectorSize = 512
 		spec, tracePath := newSpec("/a"), t.TempDir()+"/a.trace"
-		if err := record.WriteTrace(tracePath, recorded); err != nil {
+		if err := recorder.WriteTrace(tracePath, recorded); err != nil {
 			t.Fatal(err)
 		}
 		spec.Trace = testutil.RequireValue(runner.Blobs.Put(t.Context(), testutil.RequireValue(os.ReadFile(tracePath))(t)))(t)

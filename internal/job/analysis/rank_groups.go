@@ -8,11 +8,11 @@ import (
 	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/count/tally"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/ownership"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/script"
 )
 
 // rankGroupKind explores the restart and the check of some ranks, or without ranks all other phases. A restart is one task,

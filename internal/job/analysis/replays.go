@@ -6,10 +6,10 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/sdk/script"
 )
 
 const (

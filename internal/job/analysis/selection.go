@@ -9,7 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
@@ -94,7 +94,7 @@ func executeSelectionUnit(
 	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
 	recording.ApplyOptions(spec, &request.Workload)
 	if len(arguments.Insertions) > 0 {
-		request.Workload.Files = script.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
+		request.Workload.Files = sourcetext.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
 	}
 	selected, err := client.SelectExecutions(request)
 	switch targetError, isFinal := errors.AsType[*protocol.TargetError](err); {

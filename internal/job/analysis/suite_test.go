@@ -11,8 +11,8 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -26,7 +26,7 @@ func TestFailedAuditEndsASuite(t *testing.T) {
 		defer client.Close()
 		tracePath := filepath.Join(client.GetDirectory(), "inconsistent.trace")
 		recorded := tracetest.NewSingleServer("unordered", nil, []trace.Event{{Op: trace.Create, Path: "/inconsistent"}})
-		if err := record.WriteTrace(tracePath, recorded); err != nil {
+		if err := recorder.WriteTrace(tracePath, recorded); err != nil {
 			return job.Result{}, err
 		}
 		u := &suiteUnit{ctx: ctx, spec: spec, environment: e, client: client}

@@ -6,7 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -32,7 +32,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 			t.Setup = crashed.AppendSetup(t.Setup, server, image.NewAllocationTest(first, s.firstCrash, int32(server)))
 		}
 	}
-	recoverSite := record.GetFunctionSite(task.Program.Recover)
+	recoverSite := recorder.GetFunctionSite(task.Program.Recover)
 	s.beginEvent = c.addMark(beginLabel, recoverSite)
 	active := c.operator
 	for _, call := range recovery {
@@ -59,7 +59,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 // findVolatileServers reports for each server whether a second crash can lose operations from before
 // the first, and keep a change that recovery has derived from them. That needs a server which was only
 // killed, and which recovery does not sync before its first change.
-func findVolatileServers(graph *persistence.Graph, crash persistence.Set, recovery []record.DiskCall) []bool {
+func findVolatileServers(graph *persistence.Graph, crash persistence.Set, recovery []recorder.DiskCall) []bool {
 	isVolatile := slices.Repeat([]bool{true}, len(graph.Trace.Servers))
 	for _, call := range recovery {
 		if !call.Event.Op.IsSync() {

@@ -7,11 +7,11 @@ import (
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 )
 
-func describeChange(call *record.DiskCall) string {
+func describeChange(call *recorder.DiskCall) string {
 	return call.Site.File + ":" + strconv.Itoa(call.Site.Line) + " " + call.Event.Op.String() + describeOffset(call.Event.Offset)
 }
 
@@ -38,7 +38,7 @@ func indexFirstSyncs(t *trace.Trace) map[localPath]int32 {
 // listChanges returns the distinct sites at which calls change the image of crash. A site counts
 // separately where it can damage durable data: on a path that had been synced, and where it restores
 // what the crash has lost although a sync had returned since.
-func (s *search) listChanges(crash persistence.Set, calls []record.DiskCall) (changes []string) {
+func (s *search) listChanges(crash persistence.Set, calls []recorder.DiskCall) (changes []string) {
 	crashedDisks, hasExecuted := s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash)
 	lostPaths := s.listAcknowledgedLosses(crash)
 	for index := range calls {
@@ -60,7 +60,7 @@ func (s *search) listChanges(crash persistence.Set, calls []record.DiskCall) (ch
 }
 
 // listChangePairs returns the sites of consecutive changes, between which a second crash can interrupt a recovery.
-func listChangePairs(calls []record.DiskCall) (pairs []string) {
+func listChangePairs(calls []recorder.DiskCall) (pairs []string) {
 	previous := ""
 	for index := range calls {
 		if calls[index].Event.Op.IsSync() {
@@ -112,14 +112,14 @@ func (s *search) listAcknowledgedLosses(crash persistence.Set) map[localPath]boo
 }
 
 // listVolatileChanges pairs each change of a recovery with the last operation that a second crash can lose on each server.
-func (s *search) listVolatileChanges(crash persistence.Set, calls []record.DiskCall, changes []string) (pairs []string) {
+func (s *search) listVolatileChanges(crash persistence.Set, calls []recorder.DiskCall, changes []string) (pairs []string) {
 	for server, isVolatile := range findVolatileServers(s.graph, crash, calls) {
 		if !isVolatile {
 			continue
 		}
 		t := s.graph.Trace
 		event := &t.Events[findUnsyncedEvent(s.graph, crash, int32(server))]
-		unsynced := describeChange(&record.DiskCall{Event: *event, Site: getSite(t, event.Site)})
+		unsynced := describeChange(&recorder.DiskCall{Event: *event, Site: getSite(t, event.Site)})
 		if event.Call != trace.None {
 			unsynced += t.Calls[event.Call].Name
 		}

@@ -8,10 +8,10 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -73,7 +73,7 @@ func (s *search) explainFailure(
 // addScenarioFinding reports a scenario that fails without a second crash.
 func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioView, failure task.Failure) {
 	var found report.Finding
-	site := cmp.Or(failure.Site, record.GetFunctionSite(scenario.Run))
+	site := cmp.Or(failure.Site, recorder.GetFunctionSite(scenario.Run))
 	finding.AttributeToSite(&found, task.Failure{Layer: failure.Layer, Damage: failure.Damage, Site: site})
 	if !s.admitFailure(crash, scenario, found) {
 		return
@@ -175,7 +175,7 @@ func (s *search) shrinkFirstCrash(second *secondTrace, found report.Finding) (*s
 // that read the same but have no history. The calls of the scenario then only expose what that change has left.
 func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding) {
 	first := found.Orderings[0].First
-	index := slices.IndexFunc(second.recovery, func(call record.DiskCall) bool {
+	index := slices.IndexFunc(second.recovery, func(call recorder.DiskCall) bool {
 		return !call.Event.Op.IsSync() && call.Event.Path == first.DiskPath && s.graph.Trace.Servers[call.Event.Process].Name == first.Server
 	})
 	if index < 0 || first.Event <= second.startedEvent {

@@ -13,9 +13,9 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs/oracle"
@@ -82,8 +82,8 @@ func newTestProgram(servers []trace.Server, recoverDisks func([]disk.Disk) error
 	scenario := task.Scenario{
 		Name: "start", Layer: task.Filesystem, FollowsRecovery: true, KeepsFirstCut: true,
 		Run: func(restart task.Restart) (*trace.Trace, error) {
-			job := record.Job{RankCount: 1, Run: func(record.Rank) error { return nil }}
-			return record.RecordRestart(
+			job := recorder.Job{RankCount: 1, Run: func(recorder.Rank) error { return nil }}
+			return recorder.RecordRestart(
 				context.Background(),
 				servers,
 				restart.Disks,
@@ -107,7 +107,7 @@ func hasFailingCrashPair(t *testing.T, graph *persistence.Graph, program task.Pr
 		for _, name := range testutil.RequireValue(disks[0].List("/"))(t) {
 			setup = append(setup, newEvent(trace.Create, "/"+name))
 		}
-		for _, call := range testutil.RequireValue(record.TraceDisks(disks, program.Recover))(t) {
+		for _, call := range testutil.RequireValue(recorder.TraceDisks(disks, program.Recover))(t) {
 			events = append(events, call.Event)
 		}
 		secondGraph := buildTestGraph(t, graph.Trace.Servers[0].Model, setup, events)

@@ -13,8 +13,8 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -30,7 +30,7 @@ type secondTrace struct {
 	runner     *Runner
 	firstCrash persistence.Set
 	scenario   *scenarioView
-	recovery   []record.DiskCall
+	recovery   []recorder.DiskCall
 	// recorded is the result of scenario.Run.
 	recorded *trace.Trace
 	// recovered, unless nil, is the image after the recovery. It then replaces the first crash and the recovery.
@@ -70,15 +70,15 @@ func hasPassed(result protocol.ReplayResult) bool {
 }
 
 // traceRecovery returns the changes and syncs that recoverDisks makes.
-func traceRecovery(disks []disk.Disk, recoverDisks func([]disk.Disk) error) (calls []record.DiskCall, result protocol.ReplayResult) {
+func traceRecovery(disks []disk.Disk, recoverDisks func([]disk.Disk) error) (calls []recorder.DiskCall, result protocol.ReplayResult) {
 	result = runAsTask("recover", task.Filesystem, disks, func(disks []disk.Disk) (err error) {
-		calls, err = record.TraceDisks(disks, recoverDisks)
+		calls, err = recorder.TraceDisks(disks, recoverDisks)
 		return err
 	})
 	return calls, result
 }
 
-func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall) task.Restart {
+func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery []recorder.DiskCall) task.Restart {
 	restart := task.Restart{Disks: disks, HasExecuted: newCutPredicate(r.graph, crash)}
 	for _, call := range recovery {
 		if !call.Event.Op.IsSync() {
@@ -90,12 +90,12 @@ func (r *Runner) newRestart(crash persistence.Set, disks []disk.Disk, recovery [
 
 // recordRestart recovers disks, which hold the image of crash, and runs scenario. It returns no trace unless both pass.
 func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenario *scenarioView) (*secondTrace, protocol.ReplayResult) {
-	var recovery []record.DiskCall
+	var recovery []recorder.DiskCall
 	var result protocol.ReplayResult
 	var err error
 	if !scenario.StartsOnEmptyDisks {
 		recovery, result = traceRecovery(disks, r.program.Recover)
-	} else if disks, err = record.NewEmptyDisks(r.graph.Trace.Servers); err != nil {
+	} else if disks, err = recorder.NewEmptyDisks(r.graph.Trace.Servers); err != nil {
 		panic(err) // r.graph has been built for the same servers.
 	}
 	if !hasPassed(result) {
@@ -106,7 +106,7 @@ func (r *Runner) recordRestart(crash persistence.Set, disks []disk.Disk, scenari
 
 // recordScenario is recordRestart for disks on which the calls of recovery have run.
 func (r *Runner) recordScenario(
-	crash persistence.Set, disks []disk.Disk, recovery []record.DiskCall, scenario *scenarioView,
+	crash persistence.Set, disks []disk.Disk, recovery []recorder.DiskCall, scenario *scenarioView,
 ) (*secondTrace, protocol.ReplayResult) {
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
 	run := r.selectRun(crash, scenario)

@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 )
 
 // proposeBarriers returns the barriers that could make early wait for pending, a call of another rank in the same epoch.
@@ -28,7 +28,7 @@ func (t *timeline) proposeBarriers(pending, early *scriptCall) (alternatives Req
 	beforeEarly := earlyPath[level].InsertBefore(code)
 	if level > 0 {
 		branches := earlyPath[level-1].ListBranches()
-		holdsEarly := func(branch []script.Statement) bool { return slices.Contains(branch, earlyPath[level]) }
+		holdsEarly := func(branch []sourcetext.Statement) bool { return slices.Contains(branch, earlyPath[level]) }
 		if others := slices.DeleteFunc(branches, holdsEarly); slices.Contains(slices.Concat(others...), pendingPath[level]) {
 			// The ranks take different branches, so each branch needs its own call.
 			return alternatives.addChange(append(insertAtEnds(others, code), beforeEarly)...)
@@ -46,7 +46,7 @@ func (t *timeline) proposeBarriers(pending, early *scriptCall) (alternatives Req
 }
 
 // insertAtEnds returns an insertion of code at the end of each block, or before its final jump.
-func insertAtEnds(blocks [][]script.Statement, code string) (insertions []script.Insertion) {
+func insertAtEnds(blocks [][]sourcetext.Statement, code string) (insertions []sourcetext.Insertion) {
 	for _, block := range blocks {
 		insertion, isValid := block[len(block)-1].InsertAfter(code)
 		if !isValid {

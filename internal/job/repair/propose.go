@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -15,7 +15,7 @@ import (
 const maximumAlternativeCount = 6
 
 // Change is a set of insertions in source order. The barrier calls of different branches form one Change.
-type Change []script.Insertion
+type Change []sourcetext.Insertion
 
 // Requirement lists changes of which any one adds a missing sync or barrier, the best first.
 type Requirement []Change
@@ -24,8 +24,8 @@ func (r Requirement) containsChange(change Change) bool {
 	return slices.ContainsFunc(r, func(other Change) bool { return slices.Equal(other, change) })
 }
 
-func (r Requirement) addChange(insertions ...script.Insertion) Requirement {
-	if change := script.SortInsertions(insertions); len(r) < maximumAlternativeCount && !r.containsChange(change) {
+func (r Requirement) addChange(insertions ...sourcetext.Insertion) Requirement {
+	if change := sourcetext.SortInsertions(insertions); len(r) < maximumAlternativeCount && !r.containsChange(change) {
 		return append(r, change)
 	}
 	return r
@@ -48,7 +48,7 @@ func IsRepairable(found report.Finding) bool {
 
 // DiagnoseFinding proposes changes to source for found. recorded is the execution that found refers to, and
 // was recorded from source with the insertions applied.
-func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *script.Script, applied Change) Defect {
+func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *sourcetext.Script, applied Change) Defect {
 	defect := Defect{ID: found.ID, Title: found.Title}
 	if !IsRepairable(found) || found.Crash.Restart != nil {
 		return defect
@@ -110,13 +110,13 @@ func (t *timeline) proposeChanges(kind report.OrderingKind, missing, early *scri
 }
 
 // restoreLines returns a copy of recorded whose sites have the line numbers of the script without the insertions.
-func restoreLines(recorded *trace.Trace, insertions []script.Insertion) *trace.Trace {
+func restoreLines(recorded *trace.Trace, insertions []sourcetext.Insertion) *trace.Trace {
 	restored := *recorded
 	restored.Sites = nil
 	for _, site := range recorded.Sites {
 		frames := site.ListFrames()
 		for index, frame := range frames {
-			frames[index].Line = script.GetOriginalLine(insertions, frame.File, frame.Line)
+			frames[index].Line = sourcetext.GetOriginalLine(insertions, frame.File, frame.Line)
 		}
 		site.Line, site.Callers = frames[0].Line, trace.EncodeCallers(frames[1:])
 		restored.Sites = append(restored.Sites, site)

@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -11,7 +11,7 @@ import (
 
 // diagnoseRankError gives d the barriers against a race that makes a rank of recorded end with an error, if found is
 // that error or has no other repair.
-func (d *Defect) diagnoseRankError(found report.Finding, recorded *trace.Trace, source *script.Script) {
+func (d *Defect) diagnoseRankError(found report.Finding, recorded *trace.Trace, source *sourcetext.Script) {
 	if found.Damage == finding.DamageRankError {
 		d.Requirements, d.Pattern = nil, ""
 	}

@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -18,7 +18,7 @@ func LacksSyncInRestart(found report.Finding) bool {
 
 // DiagnoseRestart is DiagnoseFinding for a finding with LacksSyncInRestart. restart has the calls and the sites of
 // the restart that the second crash interrupts. A lost call from before the first crash gets no requirement.
-func DiagnoseRestart(found report.Finding, restart *trace.Trace, source *script.Script, applied Change) Defect {
+func DiagnoseRestart(found report.Finding, restart *trace.Trace, source *sourcetext.Script, applied Change) Defect {
 	defect, t := Defect{ID: found.ID, Title: found.Title}, newTimeline(restoreLines(restart, applied), source)
 	for _, ordering := range found.Orderings {
 		var lost *scriptCall

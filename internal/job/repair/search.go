@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -133,7 +133,7 @@ func findDefect(trial Trial, id string) (Defect, bool) {
 // findTrial returns the trial of changes. If it has not run, findTrial requests it and returns false.
 // A complete trial also answers a request with hasOneExecution.
 func (s *search) findTrial(changes []Change, hasOneExecution bool) (Trial, bool) {
-	complete := Request{Insertions: script.SortInsertions(slices.Concat(changes...))}
+	complete := Request{Insertions: sourcetext.SortInsertions(slices.Concat(changes...))}
 	request := Request{Insertions: complete.Insertions, HasOneExecution: hasOneExecution}
 	for _, sufficient := range []Request{complete, request} {
 		if index := slices.IndexFunc(s.trials, func(trial Trial) bool { return trial.isEqual(sufficient) }); index >= 0 {

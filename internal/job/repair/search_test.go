@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 )
 
 // newDefect returns a defect with one requirement per word, whose letters are the alternatives.
@@ -15,7 +15,7 @@ func newDefect(id, requirements string) Defect {
 	for word := range strings.FieldsSeq(requirements) {
 		var requirement Requirement
 		for _, letter := range word {
-			requirement = requirement.addChange(script.Insertion{Description: string(letter)})
+			requirement = requirement.addChange(sourcetext.Insertion{Description: string(letter)})
 		}
 		defect.Requirements = append(defect.Requirements, requirement)
 	}

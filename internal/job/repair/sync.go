@@ -8,7 +8,7 @@ import (
 
 	"go.starlark.net/syntax"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/result/finding"
 )
 
@@ -23,7 +23,7 @@ type syncWindow struct {
 }
 
 type syncCandidate struct {
-	insertion script.Insertion
+	insertion sourcetext.Insertion
 	// isReopening is whether the statement opens the file only to sync it, which is the last resort.
 	isReopening bool
 	// executionCount estimates how often the statement would run, and distance how far it is from the usual position.
@@ -119,7 +119,7 @@ func (w *syncWindow) addCandidates(call *scriptCall, syncName string) {
 	}
 }
 
-func (w *syncWindow) addCandidate(candidate syncCandidate, insertion script.Insertion, distance int) {
+func (w *syncWindow) addCandidate(candidate syncCandidate, insertion sourcetext.Insertion, distance int) {
 	candidate.insertion, candidate.distance = insertion, candidate.distance+distance
 	if strings.Contains(insertion.Edit.Text, ".rpartition(") {
 		candidate.distance += 2 * frameDistance // A caller may have a name for the directory.
@@ -143,7 +143,7 @@ func (w *syncWindow) keepsOperand(call *scriptCall, extent, repetitions []*scrip
 }
 
 // formatHandles returns expressions for a handle of the file before and after call. Either may be "".
-func (w *syncWindow) formatHandles(call *scriptCall, frame script.Frame) (before, after string) {
+func (w *syncWindow) formatHandles(call *scriptCall, frame sourcetext.Frame) (before, after string) {
 	formatOpen := func(index int) string {
 		if argument := frame.FormatArgument(index); argument != "" {
 			return frame.GetReceiver() + ".open(" + argument + ")"
@@ -191,7 +191,7 @@ func (w *syncWindow) formatDirectories(call *scriptCall, depth int) (before, aft
 }
 
 // isUsedBySetup reports whether the setup makes a call through the line of frame.
-func (t *timeline) isUsedBySetup(frame script.Frame) bool {
+func (t *timeline) isUsedBySetup(frame sourcetext.Frame) bool {
 	isVisited := map[int32]bool{}
 	for index, call := range t.trace.Calls {
 		if t.byIndex[index] == nil && call.Site >= 0 && !isVisited[call.Site] {

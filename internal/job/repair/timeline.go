@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -14,7 +14,7 @@ type scriptCall struct {
 	*trace.Call
 	// index is that of the call in timeline.calls[Rank].
 	index  int
-	frames []script.Frame
+	frames []sourcetext.Frame
 }
 
 // point is the moment of one rank before its call at index, or after its last call.
@@ -36,9 +36,9 @@ type timeline struct {
 	epochs map[int32][]int
 }
 
-func newTimeline(recorded *trace.Trace, source *script.Script) *timeline {
+func newTimeline(recorded *trace.Trace, source *sourcetext.Script) *timeline {
 	t := &timeline{recorded, map[int32][]*scriptCall{}, make([]*scriptCall, len(recorded.Calls)), map[int32][]int{}}
-	stacks := map[callSite][]script.Frame{}
+	stacks := map[callSite][]sourcetext.Frame{}
 	for index := range recorded.Calls {
 		call := &recorded.Calls[index]
 		if call.Parent != trace.None {
@@ -105,12 +105,12 @@ func (t *timeline) findNextSignal(call *scriptCall) point {
 
 // findExtent returns the consecutive calls around call that are made within statement, which belongs to the
 // frame at depth. They span several iterations of an enclosing loop if that loop makes no other call.
-func (t *timeline) findExtent(call *scriptCall, depth int, statement script.Statement) []*scriptCall {
+func (t *timeline) findExtent(call *scriptCall, depth int, statement sourcetext.Statement) []*scriptCall {
 	stack := call.frames[depth:]
 	isWithin := func(other *scriptCall) bool {
 		frames := other.frames[max(0, len(other.frames)-len(stack)):]
 		return frames[0].File == stack[0].File && statement.ContainsLine(frames[0].Line) &&
-			slices.EqualFunc(frames[1:], stack[1:], func(a, b script.Frame) bool { return a.Site == b.Site })
+			slices.EqualFunc(frames[1:], stack[1:], func(a, b sourcetext.Frame) bool { return a.Site == b.Site })
 	}
 	calls, first, end := t.calls[call.Rank], call.index, call.index+1
 	if depth == 0 && !statement.IsLoop() {

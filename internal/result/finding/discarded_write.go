@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -101,7 +101,7 @@ var textPlaceholder = regexp.MustCompile(`%s|\{\w*\}`)
 func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
 	isPattern := map[string]bool{}
 	var templates []string
-	for _, literal := range script.ParseWorkload(t.Workload).ListReachableStrings("check") {
+	for _, literal := range sourcetext.ParseWorkload(t.Workload).ListReachableStrings("check") {
 		format := strings.ReplaceAll(path.Base(literal), "%d", "*")
 		pattern := GetPathPattern(textPlaceholder.ReplaceAllString(format, "*"))
 		isPattern[pattern], isPattern[pattern+"*"] = true, true

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -65,7 +65,7 @@ type OperationIndex struct {
 func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 	t := g.Trace
 	x := &OperationIndex{
-		graph: g, layer: layer, start: Operation{Kind: OperationKind{call: "start"}}, isScript: script.IsRecordingOfRun(t),
+		graph: g, layer: layer, start: Operation{Kind: OperationKind{call: "start"}}, isScript: sourcetext.IsRecordingOfRun(t),
 		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[string]string{},
 	}
 	x.barrierCounts = map[*trace.Call]int{}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -41,7 +41,7 @@ func GetID(g *persistence.Graph, failure task.Failure, cause Cause) string {
 func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identity {
 	if fault := findFault(g.Trace, failure.Layer); fault != nil {
 		causeID := hashFields([]string{string(failure.Layer), failure.Damage, fault.condition})
-		return identity{id: bindScope(causeID, script.ParseWorkload(g.Trace.Workload).ListReachableLogic("run", "restart")), causeID: causeID}
+		return identity{id: bindScope(causeID, sourcetext.ParseWorkload(g.Trace.Workload).ListReachableLogic("run", "restart")), causeID: causeID}
 	}
 	if isSiteAtFault(failure, cause) {
 		return bindCause(g.Trace, getSiteID(failure))
@@ -74,7 +74,7 @@ func bindScope(id string, scope []string) string {
 
 // bindRestart binds id to the restart function of the workload of t, which decides what a crash damages in the end.
 func bindRestart(t *trace.Trace, id string) string {
-	return bindScope(id, script.ParseWorkload(t.Workload).ListReachableLogic("restart"))
+	return bindScope(id, sourcetext.ParseWorkload(t.Workload).ListReachableLogic("restart"))
 }
 
 // workloadChange is what an ID retains of a client call.
@@ -119,7 +119,7 @@ func BindToWorkload(t *trace.Trace, found *report.Finding) {
 		found.ID = bindCause(t, found.SiteID).id
 	}
 	if found.Layer == string(task.Application) {
-		found.ID = bindScope(found.ID, script.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
+		found.ID = bindScope(found.ID, sourcetext.ParseWorkload(t.Workload).ListReachableLogic("run", "restart"))
 	}
 }
 
@@ -141,7 +141,7 @@ func (o ordering) listFunctions() []string {
 // identifyApplicationCause describes the one call that the fix belongs to. The other side of the cause is one of
 // several consequences, and which of them a witness shows depends on the schedule, so the ID omits it.
 func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string) identity {
-	t, source := g.Trace, script.ParseWorkload(g.Trace.Workload)
+	t, source := g.Trace, sourcetext.ParseWorkload(g.Trace.Workload)
 	getPattern := findConstantNames(t).getPattern
 	role, s := selectFaultySide(g, o)
 	if s.event == nil {
@@ -165,7 +165,7 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 
 // identifyCall returns the identity of the mistake that role and the site of call describe.
 func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, call *trace.Call) identity {
-	source := script.ParseWorkload(t.Workload)
+	source := sourcetext.ParseWorkload(t.Workload)
 	call = findCanonicalCall(t, call)
 	if role == unsyncedRole {
 		call = findCanonicalCall(t, findFirstUnsyncedCall(t, call))
@@ -235,7 +235,7 @@ func countEarlierSites(t *trace.Trace, call *trace.Call) (siteCount, equalSiteCo
 			earlierSites[other.Site] = true
 		}
 	}
-	source := script.ParseWorkload(t.Workload)
+	source := sourcetext.ParseWorkload(t.Workload)
 	formatStatement := func(site trace.Site) string {
 		return fmt.Sprint(source.ListIdentifiers(site.File, site.Line), source.FormatConstantOffset(site))
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -44,7 +44,7 @@ func getComponentPrefix(filePath string, end int) string {
 type constantNames map[string]bool
 
 func findConstantNames(t *trace.Trace) constantNames {
-	return parseConstantNames(script.ParseWorkload(t.Workload).ListReachableStrings("run"))
+	return parseConstantNames(sourcetext.ParseWorkload(t.Workload).ListReachableStrings("run"))
 }
 
 func parseConstantNames(literals []string) constantNames {

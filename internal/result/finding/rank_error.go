@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -45,7 +45,7 @@ func formatRankError(t *trace.Trace) (description string) {
 	if index < 0 || t.Events[index].Site == trace.None {
 		return ""
 	}
-	source := script.ParseWorkload(t.Workload)
+	source := sourcetext.ParseWorkload(t.Workload)
 	for _, frame := range t.Sites[t.Events[index].Site].ListFrames() {
 		description += fmt.Sprintln(frame.Function, source.ListIdentifiers(frame.File, frame.Line), source.CountEarlierCopies(frame.File, frame.Line))
 	}

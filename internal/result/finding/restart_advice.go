@@ -3,14 +3,14 @@ package finding
 import (
 	"fmt"
 
-	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
 // runsRestart reports whether the restart function of a script runs before the oracle of layer.
 func runsRestart(t *trace.Trace, layer task.Layer) bool {
-	return layer == task.Application && script.ParseWorkload(t.Workload).FormatReachableCode("restart") != ""
+	return layer == task.Application && sourcetext.ParseWorkload(t.Workload).FormatReachableCode("restart") != ""
 }
 
 // formatRestartPattern is formatPattern for a script with a restart function. Such a script has intermediate states by design,

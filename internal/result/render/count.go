@@ -6,8 +6,8 @@ import (
 	"math/big"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/terminal"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/terminal"
 )
 
 // maximumExactDigits is the length up to which a count is printed exactly.

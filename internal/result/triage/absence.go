@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -90,7 +90,7 @@ func listChangedCriteria(finding report.Finding, earlier, current report.Summary
 // coversFaults reports whether current has executions with each kind of fault that earlier has.
 func coversFaults(current, earlier report.Coverage) bool {
 	return !slices.ContainsFunc(earlier, func(entry report.CoverageEntry) bool {
-		return entry.Kind == recorder.Coverage && !slices.ContainsFunc(current, func(other report.CoverageEntry) bool { return other.Text == entry.Text })
+		return entry.Kind == faults.Coverage && !slices.ContainsFunc(current, func(other report.CoverageEntry) bool { return other.Text == entry.Text })
 	})
 }
 

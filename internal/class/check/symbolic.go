@@ -1,0 +1,91 @@
+package check
+
+import (
+	"strconv"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/internal/class/lazy"
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// eagerLimit is a variable so that a test can lower it.
+var eagerLimit = lazy.DefaultEagerLimit
+
+// evaluateLazily evaluates the invocation with the given task key for all states at once. It spawns the
+// stock interpreter for the states that the evaluator abandons.
+func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, arguments starlark.Tuple) {
+	view.Context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
+		host, outcome := lazyHost{c, view.Context, call.depth}, getRestartOutcome(view.Context)
+		result := c.program.EvaluateCall(symbolic, lazy.Call{
+			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: outcome.overlay, Filter: outcome.group.getFilter(),
+			ObserveLoop: c.newLoopObserver(symbolic, call), IsSequential: call.isSequential,
+		})
+		if !outcome.group.admitResult(key, result) {
+			return
+		}
+		for _, failure := range result.Failures {
+			err := &task.Failure{
+				Damage: DamageCheckFailed, File: failure.File, Message: script.FormatSource(failure.Position) + ": " + failure.Message,
+			}
+			symbolic.ReturnError(failure.Path, err)
+		}
+		for _, spawn := range result.Spawns {
+			symbolic.Spawn(spawn.Path, phaseName, spawn.Key)
+		}
+		fallbackKey := interpretedPrefix + key
+		// Another callback or iteration may compute the preimage of a single unknown checksum. Many such values are data instead.
+		if result.UnknownSumCount == 1 && len(arguments) > 0 {
+			fallbackKey = sequentialKey
+		}
+		for _, path := range result.Abandoned {
+			symbolic.Spawn(path, phaseName, fallbackKey)
+		}
+		for _, coverage := range result.Coverage {
+			view.Context.AddCoverage(coverage)
+		}
+		if result.IgnoredVerdict != nil {
+			c.usage.recordResult(call.function, result.IgnoredVerdict)
+		}
+	})
+}
+
+// lazyHost implements lazy.Host for one invocation.
+type lazyHost struct {
+	*Check
+	context task.Context
+	depth   int
+}
+
+func (h lazyHost) GetBlob(data string) *fsview.Blob { return h.blobs.getBlob(data) }
+
+func (h lazyHost) MayMutateItem(function *starlark.Function) bool { return h.mayMutateItem(function) }
+
+func (h lazyHost) GetPattern(label string, length int) starlark.Bytes {
+	return starlark.Bytes(h.blobs.getPattern(label, length))
+}
+
+func (h lazyHost) IsMarked(label string) bool {
+	_, isMarked := h.marks[label]
+	return isMarked
+}
+
+func (h lazyHost) QueryMark(label, source string) fsview.Query {
+	found := h.findMark(h.context, label, source)
+	return fsview.Query{Key: "check.reached/" + label, Function: func(context task.Context) (string, error) {
+		return strconv.FormatBool(found.isReached(context)), nil
+	}}
+}
+
+func (h lazyHost) GetExpectationKey(source, path string, offset int64, expected string) string {
+	return h.addExpectation(expectation{source, path, offset, h.blobs.getBlob(expected)})
+}
+
+func (h lazyHost) GetCallbackKey(function *starlark.Function, item starlark.Value, source string) (string, error) {
+	if err := h.validateCallback(function, h.depth, source); err != nil {
+		return "", err
+	}
+	return h.addInvocation(invocation{function: function, item: item, depth: h.depth + 1})
+}

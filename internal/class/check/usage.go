@@ -1,0 +1,79 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"go.starlark.net/starlark"
+
+	"lakemoor.example/crashcut/internal/input/script"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// usageLog records the evidence that a check does not do what its author expects.
+type usageLog struct {
+	mutex sync.Mutex
+	// scriptError describes the first mistake that no other task can excuse.
+	scriptError error
+	// misspelled has the labels without an excuse, and unmarked also those that continue a series.
+	misspelled, unmarked map[string]error
+	// findExcuse tests an unmarked label, under mutex. If it is nil, no label is an error.
+	findExcuse func(label string) labelExcuse
+	// isTested holds the arguments of findExcuse.
+	isTested       map[string]bool
+	hasMarkedLabel bool
+}
+
+// recordResult follows a call of check or of a callback that has returned result.
+func (u *usageLog) recordResult(function *starlark.Function, result starlark.Value) {
+	description := "False"
+	if message, isString := result.(starlark.String); isString && message != "" {
+		description = "a string"
+	} else if verdict, isBoolean := result.(starlark.Bool); !isBoolean || bool(verdict) {
+		return
+	}
+	u.recordScriptError(fmt.Errorf("%s: %s returned %s, but results are ignored; call fail(message) to fail a state",
+		script.FormatSource(function.Position()), function.Name(), description))
+}
+
+func (u *usageLog) recordScriptError(err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.scriptError = cmp.Or(u.scriptError, err)
+}
+
+// recordLabel follows a call of io.reached.
+func (u *usageLog) recordLabel(label, source string, isMarked bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.hasMarkedLabel = u.hasMarkedLabel || isMarked
+	if isMarked || u.findExcuse == nil || u.isTested[label] {
+		return
+	}
+	u.isTested[label] = true
+	err := fmt.Errorf("%s: io.reached(%q) is never true: the workload never marks that label", source, label)
+	switch u.findExcuse(label) {
+	case noExcuse:
+		u.misspelled[label], u.unmarked[label] = err, err
+	case continuesSeries:
+		u.unmarked[label] = err
+	case markedInRace:
+	}
+}
+
+// validateUsage is task.Phase.Validate.
+func (u *usageLog) validateUsage() error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	labelErrors := u.unmarked
+	if u.hasMarkedLabel {
+		labelErrors = u.misspelled
+	}
+	if u.scriptError != nil || len(labelErrors) == 0 {
+		return u.scriptError
+	}
+	return task.VacuousCheckError{Cause: labelErrors[slices.Min(slices.Collect(maps.Keys(labelErrors)))], LabelErrors: maps.Clone(labelErrors)}
+}

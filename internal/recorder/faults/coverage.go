@@ -1,0 +1,29 @@
+package faults
+
+import (
+	"fmt"
+
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// Coverage is the kind of the entries that count the executions with a fault.
+const Coverage report.CoverageKind = "faults"
+
+var coverageTexts = map[string]string{
+	ServerRestart: "executions in which a server restarts",
+	IOError:       "executions in which a disk call fails",
+	ServerLoss:    "executions whose crashes destroy a server",
+	PausedRestart: "executions in which a server restarts and a rank is paused",
+	RankKill:      "executions in which a rank is killed",
+}
+
+// ListCoverage returns the entries of a report for one execution of l.
+func (l FaultList) ListCoverage(execution *Execution) []report.CoverageEntry {
+	var summary report.Summary
+	summary.AddCoverage(report.CoverageEntry{Kind: Coverage, Text: coverageTexts[execution.Kind], Count: 1})
+	if l.IsBounded {
+		const format = "on the images that lose, tear or keep one disk call where a restarted server has over %d crash states"
+		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: fmt.Sprintf(format, StateLimit)})
+	}
+	return summary.Coverage
+}

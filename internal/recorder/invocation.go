@@ -1,0 +1,154 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
+)
+
+// readDeclaration returns nil outside a recording, and in the sandbox of a rank.
+func readDeclaration() (declaration *invocation.Declaration, err error) {
+	if encoded, isSet := os.LookupEnv(invocation.DeclarationVariable); isSet {
+		err = json.Unmarshal([]byte(encoded), &declaration)
+	}
+	return declaration, err
+}
+
+// EnterSandbox gives a recorded rank only the inputs that it will have as a target. A program that calls DeclareTarget
+// must call it before it uses any input. It then runs the program again in a sandbox, and exits if that succeeds.
+// It returns nil in that sandbox, and in a process that is not recorded.
+func EnterSandbox() error {
+	declaration, err := readDeclaration()
+	if err != nil || declaration == nil || os.Getenv(rankVariable) == "" {
+		return err
+	}
+	programPath, err := os.Executable()
+	if err = errors.Join(err, os.Unsetenv(invocation.DeclarationVariable)); err != nil {
+		return err
+	}
+	launcher := sandbox.Launcher{ReadablePaths: []string{programPath}}
+	if !declaration.IsSandboxDisabled {
+		launcher.Limits = new(sandbox.NewLocalLimits(declaration.ReadablePaths))
+	}
+	if launcher.ScratchDirectory, err = os.MkdirTemp("", "crashcut-rank-"); err != nil {
+		return err
+	}
+	err = runConfinedRank(launcher, programPath, declaration.Environment)
+	if err = errors.Join(err, sandbox.RemoveTree(launcher.ScratchDirectory)); err == nil {
+		os.Exit(0)
+	}
+	return err
+}
+
+// A rank that silently lacks an input would be judged with other settings than the user intends. The functions below
+// turn that mistake into an error.
+
+// runConfinedRank also returns an error if the rank looks for a file of the user that its sandbox hides.
+func runConfinedRank(launcher sandbox.Launcher, programPath string, environment []string) error {
+	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
+	command.Env = slices.Concat(command.Env, environment, []string{rankVariable + "=" + os.Getenv(rankVariable)})
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.ExtraFiles = []*os.File{os.NewFile(inheritedDescriptor, "launcher")}
+	if err := validateEnvironment(programPath, command.Env); err != nil {
+		return err
+	}
+	var hiddenPath string
+	visitPath := func(path string) {
+		_, privateErr := os.Stat(filepath.Join(launcher.ScratchDirectory, path))
+		isHidden := !filepath.IsAbs(path) && privateErr != nil
+		if filepath.IsAbs(path) { // The Go runtime and its standard library read the machine's settings.
+			isHidden = launcher.HidesPath(path) && !sandbox.IsWithin(path, "/sys") && !sandbox.IsWithin(path, "/etc")
+		}
+		if info, err := os.Stat(path); isHidden && err == nil && info.Mode().IsRegular() {
+			hiddenPath = path
+		}
+	}
+	for _, argument := range initialArguments { // Only the restart may use it.
+		if path := argument[strings.Index(argument, "=")+1:]; filepath.IsAbs(path) {
+			visitPath(path)
+		}
+	}
+	switch err := sandbox.WatchLookups(command.Run, visitPath); {
+	case hiddenPath != "":
+		const format = "the program uses the local file %s, which its sandbox hides; " +
+			"use the absolute path, and pass it as --sandbox-read to record and to check"
+		return fmt.Errorf(format, hiddenPath)
+	case command.ProcessState == nil:
+		return errors.Join(err, sandbox.ErrUnsupported)
+	case err != nil:
+		const format = "the rank ended with %w in its sandbox, where it has only the inputs of --sandbox-read and --env, " +
+			"and can write only to its empty working directory"
+		return fmt.Errorf(format, err)
+	}
+	return nil
+}
+
+// validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program
+// but not in the recorder, which links the same runtime and SDK. Reading a variable makes no system call.
+func validateEnvironment(programPath string, declared []string) error {
+	peer, err := unix.GetsockoptUcred(inheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return err
+	}
+	program, programErr := os.ReadFile(programPath)
+	recorder, recorderErr := os.ReadFile(fmt.Sprint("/proc/", peer.Pid, "/exe"))
+	if err := errors.Join(programErr, recorderErr); err != nil {
+		return err
+	}
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		isDeclared := slices.ContainsFunc(declared, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+		if !isDeclared && bytes.Contains(program, []byte(name)) && !bytes.Contains(recorder, []byte(name)) {
+			const format = "the program names the environment variable %s, which its sandbox lacks; " +
+				"pass --env %[1]s to store its value in the trace, or --env %[1]s= for an empty one"
+			return fmt.Errorf(format, name)
+		}
+	}
+	return nil
+}
+
+// setArguments stores the encoded arguments of a rank.
+func setArguments(rank Rank, encoded []byte) error {
+	traced, isTraced := rank.(*tracedRank)
+	if !isTraced {
+		return nil
+	}
+	system, arguments := &traced.recorder.trace.System, invocation.DecodeList(encoded)
+	if other := system.Invocation; other != nil && !slices.Equal(other.Arguments, arguments) {
+		const format = "the ranks have the arguments %q and %q, but the restart has only one list"
+		return fmt.Errorf(format, other.Arguments, arguments)
+	}
+	system.Invocation = &sdktrace.Invocation{Arguments: arguments}
+	return nil
+}
+
+// addInputs stores the arguments and the declared inputs of the program in each execution.
+func addInputs(executions []*Trace, arguments []string) error {
+	inputs := map[string][]byte{invocation.ArgumentsFile: invocation.EncodeList(arguments)}
+	declaration, err := readDeclaration()
+	if declaration != nil && len(declaration.Environment) > 0 {
+		inputs[invocation.EnvironmentFile] = invocation.EncodeList(declaration.Environment)
+	}
+	if err == nil && declaration != nil && len(declaration.ReadablePaths) > 0 {
+		inputs[invocation.LocalFilesFile], err = invocation.DescribeLocalFiles(declaration.ReadablePaths)
+	}
+	for _, recorded := range executions {
+		files := maps.Clone(inputs)
+		maps.Copy(files, recorded.Workload.Files)
+		recorded.Workload.Files = files
+	}
+	return err
+}

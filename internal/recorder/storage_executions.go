@@ -1,0 +1,125 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+)
+
+// baseExecutionLimit counts the first execution, and one per order of the ranks.
+const baseExecutionLimit = 3
+
+// addStorageExecutions records the plans for the storage system's layer. It retains up to requestedCount executions, or
+// else the default, and of the others those in which the selector finds a new failure.
+func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount int) (untriedPlacementCount int, err error) {
+	first, defaultLimit := s.executions[0], baseExecutionLimit
+	for _, needsExecution := range []bool{s.profile.hasServerWaits, s.profile.hasBackgroundWork} {
+		if needsExecution {
+			defaultLimit++
+		}
+	}
+	limit, assignments := cmp.Or(requestedCount, defaultLimit), s.job.Placement.listAssignments(first)
+	plans, untriedAssignments := s.listPlans(assignments), slices.Clone(assignments)
+	addNextPlan := func(isNeeded func(*Trace) bool) error {
+		next := plans[0]
+		plans = plans[1:]
+		untriedAssignments = slices.DeleteFunc(untriedAssignments, func(other Assignment) bool { return maps.Equal(other, next.directoryServers) })
+		recorded, err := s.addExecution(ctx, next, isNeeded)
+		if recorded != nil && next.rankOrder != 0 {
+			for _, next.preemption = range recorded.preemptions {
+				plans = append(plans, next)
+			}
+			for _, next.resumption = range recorded.resumptions {
+				plans = append(plans, next)
+			}
+		}
+		return err
+	}
+	retainPlans := func(limit int) {
+		for err == nil && len(plans) > 0 && len(s.executions) < limit {
+			err = addNextPlan(nil)
+		}
+	}
+	retainPlans(min(limit, defaultLimit))
+	for _, addRequired := range []func(context.Context) error{s.addLateBackgroundExecution, s.addWaitExecutions} {
+		if err == nil {
+			err = addRequired(ctx)
+		}
+	}
+	retainPlans(limit) // A higher limit only adds to the executions of the default.
+	for err == nil && len(plans) > 0 && !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0) {
+		switch {
+		case s.selector == nil:
+			err = addNextPlan(nil)
+		case s.selector.HasStorageLimit(): // A retained execution already keeps the job from passing.
+			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
+			// The error stands for the remaining plans, whose entries in the coverage would advise more executions.
+			plans, untriedAssignments = nil, nil
+		default:
+			err = addNextPlan(s.judgeExecution)
+		}
+	}
+	if first.Execution.UntriedRaceCount = len(plans); len(s.executions) > 1 && len(plans) == 0 {
+		plans = s.profile.listRandomPlans(2*requestedCount, assignments) // A plan may repeat an execution.
+		retainPlans(requestedCount)
+	}
+	return len(untriedAssignments), err
+}
+
+// listPlans returns the plans without a preemption. Each of assignments occurs, and each timerPolicy.
+func (s *executionSet) listPlans(assignments []Assignment) (plans []plan) {
+	first := s.executions[0]
+	if s.profile.hasSharedServer(s.selector != nil) { // Without a contract graph, the order of marks needs executions too.
+		plans = []plan{{rankOrder: -1}, {rankOrder: 1}}
+	}
+	turns := slices.Clone(plans)
+	for index := 0; index < len(plans) && len(assignments) > 0; index++ {
+		plans[index].directoryServers = assignments[index%len(assignments)]
+	}
+	if s.profile.hasServerWaits {
+		plans = append(plans, plan{reversesServerWaits: true})
+	}
+	for _, servers := range assignments[min(len(turns), len(assignments)):] {
+		plans = append(plans, plan{directoryServers: servers})
+	}
+	// The requests of a rename across directories depend on the placement.
+	if len(s.profile.preemptions) > 0 && slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
+		for _, servers := range append(slices.Clip(assignments), s.job.Placement.joinDirectories(first), nil) {
+			for _, turn := range turns {
+				isListed := func(other plan) bool {
+					return other.rankOrder == turn.rankOrder && maps.Equal(other.directoryServers, servers)
+				}
+				if turn.directoryServers = servers; !slices.ContainsFunc(plans, isListed) {
+					plans = append(plans, turn)
+				}
+			}
+		}
+	}
+	if s.profile.hasBackgroundWork {
+		policies := []timerPolicy{earlyTimers, lateTimers, randomTimers, reversedTimers}
+		plans = append(plans, make([]plan, max(0, len(policies)-len(plans)))...)
+		for index := range plans {
+			plans[index].timers = policies[index%len(policies)]
+		}
+	}
+	return plans
+}
+
+func (p *profile) listRandomPlans(count int, assignments []Assignment) (plans []plan) {
+	assignments = append(slices.Clip(assignments), nil)
+	for index := range count {
+		plans = append(plans, plan{stallSeed: uint64(index + 1), directoryServers: assignments[index%len(assignments)]})
+		if p.hasBackgroundWork {
+			plans[index].timers = randomTimers
+		}
+	}
+	return plans
+}
+
+func (s *executionSet) judgeExecution(recorded *Trace) (hasNewFailure bool) {
+	if hasNewFailure = s.selector.HasNewStorageFailure(recorded); !hasNewFailure {
+		s.judgedCount++
+	}
+	return hasNewFailure
+}

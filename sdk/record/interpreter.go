@@ -1,0 +1,79 @@
+package record
+
+import (
+	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// IsControlled reports whether a ClassRecorder runs rank. BeginLoop and DeclareState require that.
+func IsControlled(rank Rank) bool { return recorder.IsControlled(rank) }
+
+// IsFurtherExecution reports whether rank repeats a program that has run before, and so should print nothing.
+func IsFurtherExecution(rank Rank) bool { return recorder.IsFurtherExecution(rank) }
+
+// IsInFaultSearch reports whether rank belongs to an execution with a fault, or to the baseline of one.
+func IsInFaultSearch(rank Rank) bool { return recorder.IsInFaultSearch(rank) }
+
+// MayRepeat reports whether rank belongs to a first execution that others may follow. Such ranks never run in parallel.
+func MayRepeat(rank Rank) bool { return recorder.MayRepeat(rank) }
+
+// AddChecksums appends to Trace.Checksums, if rank is being recorded.
+func AddChecksums(rank Rank, checksums []trace.Checksum) { recorder.AddChecksums(rank, checksums) }
+
+// TraceRead tells the recorder that the requests of rank read readPath until endRead is called, so that it can race them with
+// the changes of other ranks. name is "exists", "size", "list_dir" or "read_file". The trace does not list the read.
+func TraceRead(rank Rank, name, readPath string, site Site) (endRead func()) {
+	return recorder.TraceRead(rank, name, readPath, site)
+}
+
+// DeclareState passes an encoding of the local state of rank, at its start or else just before a barrier. Ranks with
+// equal states must behave alike from there on.
+func DeclareState(rank Rank, state []byte, isInitial bool) {
+	recorder.DeclareState(rank, state, isInitial)
+}
+
+// DeclareCallDepth passes the depth of the call stack of rank before each of its calls, which reveals a recursion.
+func DeclareCallDepth(rank Rank, depth int) { recorder.DeclareCallDepth(rank, depth) }
+
+// IgnoreWinner says that the program continues alike whether the last call of rank, a mkdir, has made its directory or
+// found it.
+func IgnoreWinner(rank Rank) { recorder.IgnoreWinner(rank) }
+
+// SetDiscardsContent says whether the program discards the sizes and data that rank reads from now on. Such a read
+// commutes with writes.
+func SetDiscardsContent(rank Rank, discardsContent bool) {
+	recorder.SetDiscardsContent(rank, discardsContent)
+}
+
+// Loop is one execution of a loop by one rank.
+type Loop = recorder.Loop
+
+// LoopKind says what the limit of a loop means.
+type LoopKind = recorder.LoopKind
+
+const Repetition = recorder.Repetition
+
+const Poll = recorder.Poll
+
+const FailingPoll = recorder.FailingPoll
+
+// Unlimited is the number of remaining iterations of a loop without a limit.
+const Unlimited = recorder.Unlimited
+
+// BeginLoop is called before the first iteration. id identifies the loop in all executions.
+func BeginLoop(rank Rank, id uint64, kind LoopKind) *Loop { return recorder.BeginLoop(rank, id, kind) }
+
+// FilterCompiler returns the predicate on names that has the given source.
+type FilterCompiler = recorder.FilterCompiler
+
+// SetFilterCompiler must be called before the first step if the program uses FilterListing or ObserveListing.
+func SetFilterCompiler(rank Rank, compile FilterCompiler) { recorder.SetFilterCompiler(rank, compile) }
+
+// FilterListing says that the program uses only the names that satisfy a filter in the last call of rank, a listing.
+func FilterListing(rank Rank, source string) { recorder.FilterListing(rank, source) }
+
+// ListingObserver is a function of a listing whose result is all that the program uses of it.
+type ListingObserver = recorder.ListingObserver
+
+// ObserveListing narrows the footprint of the last call of rank, a successful listing, to what observer depends on.
+func ObserveListing(rank Rank, observer ListingObserver) { recorder.ObserveListing(rank, observer) }
