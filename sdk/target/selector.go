@@ -8,7 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/contract/judge"
-	"lakemoor.example/crashcut/internal/job/lifecycle"
+	"lakemoor.example/crashcut/internal/contract/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/recorder"

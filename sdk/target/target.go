@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/job/lifecycle"
+	"lakemoor.example/crashcut/internal/contract/lifecycle"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	tracefile "lakemoor.example/crashcut/internal/model/trace"

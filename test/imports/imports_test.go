@@ -24,7 +24,7 @@ var layers = []string{
 	"base/", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/",
 	"input/script", "input/sourcetext", "input/suite", "result/finding",
 	"recorder/faults", "class/", "contract/change", "contract/schedule", "contract/graph", "recorder", "contract/",
-	"job/protocol", "count/", "checker", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
+	"job/protocol", "contract/lifecycle", "count/", "checker", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",
 }
 
 var (
