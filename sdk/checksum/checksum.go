@@ -1,16 +1,4 @@
-// Package checksum decides which mixtures of old and new sectors have a given checksum, without
-// enumerating them.
-//
-// A crash leaves each piece of some data in one of a few variants; one choice per piece is a mixture.
-// Beyond 32 such pieces, some mixture matches any CRC-32 by chance. Such collisions are assumed away: a
-// mixture matches only if it is a preimage, which is a content that the checksum was computed from, or
-// if it differs from a preimage by a structural collision. That is a set of changes whose effects on a
-// CRC cancel where chance would hardly make them, as for records that end with their own CRC. It also
-// matches if it has the checksum and is a path of the registerGraph, which has the collisions between different lengths.
-//
-// The assumption holds only for a stored value with a known preimage, and for an artifact of the crash, which was
-// never computed from any content. For any other, the caller must decide exactly or give no verdict. A solution that may be
-// a chance collision decides nothing.
+// Package checksum names the checksum functions that the class engine can reason about.
 package checksum
 
 import (
@@ -21,6 +9,7 @@ import (
 	"unsafe"
 
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Algorithm is a checksum function.
@@ -52,21 +41,22 @@ func (a Algorithm) GetSumLength() int {
 	if a == SHA256 {
 		return sha256.Size
 	}
-	return crcLength
+	return crc32.Size
 }
 
-func (a Algorithm) newHash() hash.Hash {
+// NewHash returns the initial state of the algorithm.
+func (a Algorithm) NewHash() hash.Hash {
 	if a == SHA256 {
 		return sha256.New()
 	}
-	return crc32.New(a.getRing().table)
+	return crc32.New(crc32.MakeTable([...]uint32{CRC32: crc32.IEEE, CRC32C: crc32.Castagnoli}[a]))
 }
 
 // ComputeSum returns the checksum of the concatenation of pieces.
 func (a Algorithm) ComputeSum(pieces ...string) Sum {
-	state := a.newHash()
+	state := a.NewHash()
 	for _, piece := range pieces {
-		state.Write(viewBytes(piece))
+		state.Write(unsafe.Slice(unsafe.StringData(piece), len(piece)))
 	}
 	return Sum(state.Sum(nil))
 }
@@ -76,5 +66,7 @@ func (a Algorithm) GetCoverage(source string) task.Coverage {
 	return task.Coverage{Kind: "checksum_assumption", Text: a.String() + " is assumed not to collide by chance", Item: source}
 }
 
-// viewBytes converts without copying. The caller must not modify the result.
-func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+// DescribeSum returns the entry of a trace for sum, which was computed from length bytes.
+func (a Algorithm) DescribeSum(sum Sum, length int) trace.Checksum {
+	return trace.Checksum{Algorithm: uint8(a), Prefix: sum.GetCRC(), Length: length}
+}

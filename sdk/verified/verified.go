@@ -23,7 +23,7 @@ type classContext interface {
 	EvaluateRecord(key string, function func(task.Context) (string, error)) (string, error)
 	MatchChecksum(
 		key string, algorithm checksum.Algorithm, sum checksum.Sum, offset int64, listElements, listFollowing func() []task.Element,
-	) (content checksum.Content, isMatch, isDecided bool)
+	) (content []string, isMatch, isDecided bool)
 }
 
 // getClassContext returns nil outside the engines.
@@ -117,7 +117,7 @@ func (q rangeQuery) readRange(context task.Context) (string, error) {
 	return strings.Join(append([]string{validPrefix}, content...), ""), nil
 }
 
-func (q rangeQuery) matchContent(context task.Context) (content checksum.Content, isValid bool, err error) {
+func (q rangeQuery) matchContent(context task.Context) (content []string, isValid bool, err error) {
 	if q.length == 0 { // As in a read call, an empty range may lie beyond the size.
 		return nil, q.algorithm.ComputeSum() == q.sum, nil
 	}
@@ -127,7 +127,7 @@ func (q rangeQuery) matchContent(context task.Context) (content checksum.Content
 	}
 	if !hasLazyDisks(context) {
 		data, err := readBytes(context, q.file, q.offset, q.length)
-		return checksum.Content{data}, q.algorithm.ComputeSum(data) == q.sum, err
+		return []string{data}, q.algorithm.ComputeSum(data) == q.sum, err
 	}
 	listFollowing := func() []task.Element { return q.file.ListElements(end, end+followingLength) }
 	if q.isRecord {

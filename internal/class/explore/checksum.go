@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
@@ -27,7 +28,7 @@ type checksumMatch struct {
 	undecided guard.Guard
 	// The sum matches where one of conditions holds. contents[i] is nil, or the only content of conditions[i].
 	conditions []guard.Guard
-	contents   []checksum.Content
+	contents   []collision.Content
 }
 
 // MatchChecksum reports whether the concatenated results of the elements have the checksum sum, with one decision per
@@ -37,7 +38,7 @@ type checksumMatch struct {
 // key identifies all arguments.
 func (x *explorer) MatchChecksum(
 	key string, algorithm checksum.Algorithm, sum checksum.Sum, offset int64, listElements, listFollowing func() []task.Element,
-) (content checksum.Content, isMatch, isDecided bool) {
+) (content []string, isMatch, isDecided bool) {
 	match := getQueryResult(x, queryKey{checksumQuery, key}, func() *checksumMatch {
 		return x.buildChecksumMatch(algorithm, sum, offset, listElements(), listFollowing)
 	})
@@ -56,7 +57,7 @@ func (x *explorer) MatchChecksum(
 type pieceTable struct {
 	variants [][]string
 	guards   [][]guard.Guard
-	history  []checksum.Change
+	history  []collision.Change
 	// failed is where an element returns an error.
 	failed guard.Guard
 }
@@ -72,7 +73,7 @@ func (x *explorer) listPieces(elements []task.Element) pieceTable {
 			}
 			times := listKillTimes(x.table, condition, killTimes)
 			for index := 0; index < len(times); index += 2 {
-				pieces.history = append(pieces.history, checksum.Change{Time: times[index], Piece: piece, Value: len(pieces.variants[piece])})
+				pieces.history = append(pieces.history, collision.Change{Time: times[index], Piece: piece, Value: len(pieces.variants[piece])})
 			}
 			pieces.variants[piece], pieces.guards[piece] = append(pieces.variants[piece], result.value), append(pieces.guards[piece], condition)
 		}
@@ -120,7 +121,7 @@ func (x *explorer) addFailedWrite(pieces *pieceTable, algorithm checksum.Algorit
 		if data = data[len(written):]; !slices.Contains(variants, written) {
 			pieces.variants[piece], pieces.guards[piece] = append(variants, written), append(pieces.guards[piece], guard.False)
 		}
-		pieces.history = append(pieces.history, checksum.Change{Time: math.MaxInt32, Piece: piece, Value: slices.Index(pieces.variants[piece], written)})
+		pieces.history = append(pieces.history, collision.Change{Time: math.MaxInt32, Piece: piece, Value: slices.Index(pieces.variants[piece], written)})
 	}
 }
 
@@ -133,23 +134,23 @@ func (x *explorer) buildChecksumMatch(
 		return match
 	}
 	x.addFailedWrite(&pieces, algorithm, sum, offset)
-	mixtures := checksum.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
+	mixtures := collision.NewMixtures(algorithm, pieces.variants, []int{len(elements)}, pieces.history)
 	products, isDecided := mixtures.MatchStoredSum(sum, x.occursAtTear)
-	if slices.ContainsFunc(products, func(product checksum.Product) bool {
+	if slices.ContainsFunc(products, func(product collision.Product) bool {
 		if !product.MayBeChance {
 			return false
 		}
 		condition, _ := x.describeProduct(pieces, product)
 		return isFeasible(x.table, condition)
 	}) {
-		products, isDecided = slices.DeleteFunc(products, func(product checksum.Product) bool { return product.MayBeChance }), false
+		products, isDecided = slices.DeleteFunc(products, func(product collision.Product) bool { return product.MayBeChance }), false
 	}
 	switch {
-	case isDecided || len(mixtures.FindVersions(sum)) > 0 || algorithm.IsResidue(sum): // Undecided collisions must be enumerated.
+	case isDecided || len(mixtures.FindVersions(sum)) > 0 || collision.IsResidue(algorithm, sum): // Undecided collisions must be enumerated.
 	case listFollowing == nil:
 		isDecided = pieces.isHistoryComplete()
 	default:
-		isDecided = algorithm.HasLongerPrefix(x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum)
+		isDecided = collision.HasLongerPrefix(algorithm, x.getLatestContent(elements), x.getLatestContent(listFollowing()), sum)
 	}
 	if !isDecided {
 		return match
@@ -166,8 +167,8 @@ func (x *explorer) buildChecksumMatch(
 }
 
 // describeProduct returns the condition of product, and its content if it has only one.
-func (x *explorer) describeProduct(pieces pieceTable, product checksum.Product) (guard.Guard, checksum.Content) {
-	conjuncts, content, isUnique := make([]guard.Guard, 0, len(product.Factors)), make(checksum.Content, product.PieceCount), true
+func (x *explorer) describeProduct(pieces pieceTable, product collision.Product) (guard.Guard, collision.Content) {
+	conjuncts, content, isUnique := make([]guard.Guard, 0, len(product.Factors)), make(collision.Content, product.PieceCount), true
 	for _, factor := range product.Factors {
 		alternatives := guard.False
 		for _, assignment := range factor.Assignments {
@@ -186,7 +187,7 @@ func (x *explorer) describeProduct(pieces pieceTable, product checksum.Product) 
 }
 
 // getLatestContent returns the first result of each element, which is the one that loses least.
-func (x *explorer) getLatestContent(elements []task.Element) (content checksum.Content) {
+func (x *explorer) getLatestContent(elements []task.Element) (content collision.Content) {
 	for _, element := range elements {
 		for result := range x.getElement(element).VisitCases {
 			content = append(content, result.value)

@@ -6,6 +6,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/task"
@@ -21,7 +22,7 @@ type subject struct {
 
 	// The other fields are those of a text, and are set by its first comparison.
 	pieces   []piece
-	mixtures *checksum.Mixtures
+	mixtures *collision.Mixtures
 }
 
 // AddComputedSums adds the checksums of a trace whose files the calls read.
@@ -66,7 +67,7 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 		// An enumeration may have too many results to keep. A comparison with one of them lacks its preimage, and is exact.
 		if e.enumerationLimit == 0 || e.registeredBytes < registeredByteLimit {
 			e.registeredBytes += len(content)
-			e.registries[algorithm].AddPreimages(sum, checksum.Content{string(content)})
+			e.registries[algorithm].AddPreimages(sum, collision.Content{string(content)})
 		}
 		return script.ConvertSum(algorithm, sum), nil
 	})
@@ -95,11 +96,11 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 		return
 	}
 	pieces := e.listPieces(t)
-	var history []checksum.Change
+	var history []collision.Change
 	addChanges := func(isSelected condition, piece, selected int) {
 		for index, time := range e.ListKillTimes(isSelected) {
 			if index%2 == 0 {
-				history = append(history, checksum.Change{Time: time, Piece: piece, Value: selected})
+				history = append(history, collision.Change{Time: time, Piece: piece, Value: selected})
 			}
 		}
 	}
@@ -118,9 +119,9 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 			pieceCount++
 		}
 		pieceCounts = append(pieceCounts, pieceCount)
-		addChanges(e.testEqualNumber(t.length, length), checksum.Length, pieceCount)
+		addChanges(e.testEqualNumber(t.length, length), collision.Length, pieceCount)
 	}
-	s.pieces, s.mixtures = pieces, checksum.NewMixtures(s.algorithm, variants, pieceCounts, history)
+	s.pieces, s.mixtures = pieces, collision.NewMixtures(s.algorithm, variants, pieceCounts, history)
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.
@@ -198,7 +199,7 @@ func (e *evaluator) addCoverageEntry(coverage task.Coverage) {
 }
 
 // listPreimages returns the known preimages of the checksums in decoded.
-func (e *evaluator) listPreimages(decoded storedSum) (preimages []checksum.Content) {
+func (e *evaluator) listPreimages(decoded storedSum) (preimages []collision.Content) {
 	registry := e.registries[decoded.algorithm]
 	for _, sum := range decoded.listSums(registry.ListSums) {
 		preimages = append(preimages, registry.ListPreimages(sum)...)
@@ -212,11 +213,11 @@ func (e *evaluator) hasPreimage(c claim) bool {
 }
 
 // listFittingPreimages returns the known preimages of c.decoded that the subject may equal or collide with.
-func (e *evaluator) listFittingPreimages(c claim) []checksum.Content {
-	return slices.DeleteFunc(e.listPreimages(c.decoded), func(preimage checksum.Content) bool {
+func (e *evaluator) listFittingPreimages(c claim) []collision.Content {
+	return slices.DeleteFunc(e.listPreimages(c.decoded), func(preimage collision.Content) bool {
 		if delayed, isThunk := c.subject.data.(*thunk); isThunk {
 			return delayed.lengthLimit > 0 && int64(preimage.GetLength()) >= delayed.lengthLimit &&
-				!c.subject.algorithm.HasEqualPrefixSums(preimage, delayed.operands[0].length.listValues())
+				!collision.HasEqualPrefixSums(c.subject.algorithm, preimage, delayed.operands[0].length.listValues())
 		}
 		return !c.subject.mixtures.HasLength(preimage.GetLength())
 	})
@@ -254,9 +255,9 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 		s = e.internSubject(s.algorithm, t)
 	}
 	e.indexSubject(s, t)
-	var products []checksum.Product
+	var products []collision.Product
 	for _, sum := range c.decoded.listSums(func() []checksum.Sum { return append(s.mixtures.ListVersionSums(), registry.ListSums()...) }) {
-		var matches []checksum.Product
+		var matches []collision.Product
 		var isDecided bool
 		if isExact {
 			e.chargeWork(forkWork * len(s.pieces) * t.length.countValues())
@@ -279,15 +280,15 @@ func (e *evaluator) testTextSum(c claim, t *text) condition {
 }
 
 // mayMatchByChance reports whether s can be, in the flow, in one of products that has MayBeChance.
-func (e *evaluator) mayMatchByChance(s *subject, products []checksum.Product) bool {
-	return slices.ContainsFunc(products, func(product checksum.Product) bool {
-		return product.MayBeChance && !e.isExcludedInFull(e.testProducts(s, []checksum.Product{product}))
+func (e *evaluator) mayMatchByChance(s *subject, products []collision.Product) bool {
+	return slices.ContainsFunc(products, func(product collision.Product) bool {
+		return product.MayBeChance && !e.isExcludedInFull(e.testProducts(s, []collision.Product{product}))
 	})
 }
 
 // testDelayedSum is testTextSum for a thunk.
 func (e *evaluator) testDelayedSum(c claim, delayed *thunk) condition {
-	isResidue := c.subject.algorithm != checksum.SHA256 && slices.ContainsFunc(c.decoded.listSums(nil), c.subject.algorithm.IsResidue)
+	isResidue := c.subject.algorithm != checksum.SHA256 && collision.ContainsResidue(c.subject.algorithm, c.decoded.listSums(nil))
 	switch {
 	case e.needsExactMatch[c.decoded] || isResidue || delayed.encoded != nil:
 	case delayed.lengthLimit == 0:
@@ -313,7 +314,7 @@ func (e *evaluator) mayCollideAcrossLengths(s *subject, delayed *thunk) bool {
 		return false
 	}
 	if s.mayCollide == nil {
-		var operands []*checksum.Mixtures
+		var operands []*collision.Mixtures
 		for _, t := range delayed.operands {
 			if t.length.maximum > 0 {
 				operand := e.internSubject(s.algorithm, t)
@@ -321,12 +322,12 @@ func (e *evaluator) mayCollideAcrossLengths(s *subject, delayed *thunk) bool {
 				operands = append(operands, operand.mixtures)
 			}
 		}
-		s.mayCollide = new(s.algorithm.MayCollideAcrossLengths(operands))
+		s.mayCollide = new(collision.MayCollideAcrossLengths(s.algorithm, operands))
 	}
 	return *s.mayCollide
 }
 
-func (e *evaluator) testProducts(s *subject, products []checksum.Product) condition {
+func (e *evaluator) testProducts(s *subject, products []collision.Product) condition {
 	var matches []condition
 	for _, product := range products {
 		length := s.data.(*text).length

@@ -3,7 +3,7 @@ package lazy
 import (
 	"strings"
 
-	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/internal/class/collision"
 )
 
 // shortSumLength is the number of compared bytes up to which an intact checksum can resemble a torn one by chance.
@@ -73,7 +73,7 @@ func (e *evaluator) mayHaveOtherLength(c claim, t *text) bool {
 }
 
 // impliesLength reports whether the flow implies that the length of t lies in one of ranges.
-func (e *evaluator) impliesLength(t *text, ranges []checksum.LengthRange) bool {
+func (e *evaluator) impliesLength(t *text, ranges []collision.LengthRange) bool {
 	var areNear []condition
 	for _, lengths := range ranges {
 		areNear = append(areNear, e.And(t.length.testAtLeast(int64(lengths.Minimum)), t.length.testAtLeast(int64(lengths.Maximum)+1).Not()))
@@ -89,8 +89,8 @@ func (e *evaluator) isExcludedInFull(test condition) bool {
 }
 
 // listEncoders returns the ways in which a file may hold the stored value of c.
-func (e *evaluator) listEncoders(c claim) []checksum.Encoder {
-	encoders := c.subject.algorithm.ListEncoders()
+func (e *evaluator) listEncoders(c claim) []collision.Encoder {
+	encoders := collision.ListEncoders(c.subject.algorithm)
 	// In "crc ^ stored == 0" the field is a part of the format, and the 0 says nothing about it.
 	if e.isFieldFormat[c.format.Signature] && c.format != e.formats.GetPlainFormat(c.subject.algorithm) {
 		encoders = append(encoders, listFieldEncoders(c.format)...)
@@ -104,7 +104,7 @@ func (e *evaluator) isArtifact(c claim) bool {
 	if c.hasOtherLength {
 		mixtures = nil
 	}
-	var occursAtTear checksum.TearTest
+	var occursAtTear collision.TearTest
 	if len(c.decoded.mask)-strings.Count(string(c.decoded.mask), "\x00") <= shortSumLength {
 		occursAtTear = e.occursAtTear
 	}

@@ -6,7 +6,7 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/internal/class/collision"
 )
 
 // exporter converts values to stock values in the current flow.
@@ -78,7 +78,7 @@ func (x *exporter) exportNumber(n number) int64 {
 }
 
 // exportPieces returns the content of t without copying it.
-func (x *exporter) exportPieces(t *text) (pieces checksum.Content) {
+func (x *exporter) exportPieces(t *text) (pieces collision.Content) {
 	if d := x.findEncodedData(t); d != nil {
 		return x.exportSegments(d)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/internal/class/sumformat"
 	"lakemoor.example/crashcut/sdk/checksum"
 )
@@ -62,18 +63,18 @@ func (s storedSum) listSums(listKnown func() []checksum.Sum) (sums []checksum.Su
 }
 
 func (s storedSum) hasResidue() bool {
-	return s.algorithm != checksum.SHA256 && slices.ContainsFunc(s.listSums(nil), s.algorithm.IsResidue)
+	return s.algorithm != checksum.SHA256 && collision.ContainsResidue(s.algorithm, s.listSums(nil))
 }
 
 // listFieldEncoders returns the ways in which a file may store a result of format.
-func listFieldEncoders(format *sumformat.Format) (encoders []checksum.Encoder) {
+func listFieldEncoders(format *sumformat.Format) (encoders []collision.Encoder) {
 	if _, isInteger := format.Sample.(starlark.Int); !isInteger {
-		return []checksum.Encoder{func(sum checksum.Sum) string {
+		return []collision.Encoder{func(sum checksum.Sum) string {
 			field, _, _ := asString(format.EncodeSum(sum))
 			return field
 		}}
 	}
-	for _, encode := range checksum.CRC32.ListEncoders() {
+	for _, encode := range collision.ListEncoders(checksum.CRC32) {
 		encoders = append(encoders, func(sum checksum.Sum) string {
 			low, _ := format.EncodeSum(sum).(starlark.Int).And(starlark.MakeUint(1<<32 - 1)).Uint64()
 			return encode(checksum.NewCRCSum(uint32(low)))

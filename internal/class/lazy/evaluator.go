@@ -7,6 +7,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/internal/class/sumformat"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/sdk/checksum"
@@ -90,7 +91,7 @@ type Program struct {
 	slicedInvariants map[syntax.Stmt][]int
 	// frozenValues maps the stock containers of the globals to their imported forms.
 	frozenValues map[value]value
-	registries   [checksum.AlgorithmCount]*checksum.Registry
+	registries   [checksum.AlgorithmCount]*collision.Registry
 	// joinedTexts memoizes joinParts, which has returned joinedLength new bytes.
 	joinedTexts  map[joinKey]joinedText
 	joinedLength int
@@ -111,7 +112,7 @@ func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 		matchesOverlongField: map[storedSum]bool{}, slicedInvariants: map[syntax.Stmt][]int{}, joinedTexts: map[joinKey]joinedText{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
-		p.registries[algorithm] = checksum.NewRegistry(algorithm)
+		p.registries[algorithm] = collision.NewRegistry(algorithm)
 	}
 	for _, module := range loaded.Modules {
 		syntax.Walk(module.Syntax, func(node syntax.Node) bool {

@@ -6,6 +6,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/internal/class/sumformat"
 	"lakemoor.example/crashcut/sdk/checksum"
 )
@@ -108,9 +109,9 @@ func (e *evaluator) getOverlongClaim(c claim) *overlongClaim {
 
 // confirmOverlongClaims is confirmClaims for the overlong fields. Its effects do not depend on the order of the claims.
 func (e *evaluator) confirmOverlongClaims() bool {
-	areConfirmed, prefixes := true, map[prefixKey]*checksum.ShortPrefixes{}
+	areConfirmed, prefixes := true, map[prefixKey]*collision.ShortPrefixes{}
 	for decoded, c := range e.overlongClaims {
-		mayMatchField := func(preimage checksum.Content) bool {
+		mayMatchField := func(preimage collision.Content) bool {
 			length := int64(preimage.GetLength())
 			return slices.ContainsFunc(c.fields, func(field overlongField) bool {
 				return field.minimum <= length && length <= field.maximum && field.text.length.keepValuesFrom(length).minimum == length &&
@@ -149,8 +150,8 @@ type prefixKey struct {
 }
 
 // sumShortPrefixes returns the CRCs of t at its first lengths.
-func (t *text) sumShortPrefixes(algorithm checksum.Algorithm) *checksum.ShortPrefixes {
-	prefixes := checksum.NewShortPrefixes(algorithm)
+func (t *text) sumShortPrefixes(algorithm checksum.Algorithm) *collision.ShortPrefixes {
+	prefixes := collision.NewShortPrefixes(algorithm)
 	for position := int64(0); position < t.length.maximum; {
 		c, offset, length := t.locateByte(position)
 		length = min(length, t.length.keepValuesFrom(position+1).minimum-position)
@@ -167,7 +168,7 @@ func (t *text) sumShortPrefixes(algorithm checksum.Algorithm) *checksum.ShortPre
 }
 
 // mayStartWith reports whether each part of content is in a variant of t, which may be that long.
-func (t *text) mayStartWith(content checksum.Content) bool {
+func (t *text) mayStartWith(content collision.Content) bool {
 	var position int64
 	for _, rest := range content {
 		for rest != "" {

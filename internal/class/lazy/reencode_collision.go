@@ -7,6 +7,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/class/collision"
 	"lakemoor.example/crashcut/sdk/checksum"
 )
 
@@ -254,7 +255,7 @@ func (a *aligner) alignTable(t *table) bool {
 // may equal preimage. isComplete is false if the caller must enumerate.
 func (e *evaluator) listEncodedCollisions(
 	algorithm checksum.Algorithm, encoded *encoding, preimage string, isPossible bool,
-) (contents []checksum.Content, isComplete bool) {
+) (contents []collision.Content, isComplete bool) {
 	if algorithm == checksum.SHA256 || preimage == "" {
 		return nil, true
 	}
@@ -271,5 +272,5 @@ func (e *evaluator) listEncodedCollisions(
 	for index, current := range a.pieces {
 		pieces[index] = append([]string{preimage[len(preimage)-current.restLength:][:current.length]}, a.alternatives[current]...)
 	}
-	return algorithm.ListCollidingContents(pieces, checksum.Content{preimage})
+	return collision.ListCollidingContents(algorithm, pieces, collision.Content{preimage})
 }

@@ -1,6 +1,10 @@
-package checksum
+package collision
 
-import "slices"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+)
 
 // Product is a set of mixtures: those of PieceCount pieces that satisfy every factor.
 type Product struct {
@@ -18,8 +22,8 @@ type Factor struct {
 
 // MatchExactly returns all mixtures with the checksum sum, chance collisions included. isDecided is false
 // if there are too many, and for SHA-256.
-func (m *Mixtures) MatchExactly(sum Sum) (products []Product, isDecided bool) {
-	if m.algorithm == SHA256 {
+func (m *Mixtures) MatchExactly(sum checksum.Sum) (products []Product, isDecided bool) {
+	if m.algorithm == checksum.SHA256 {
 		return nil, false
 	}
 	indexes := make([]int, len(m.pieces))
@@ -46,7 +50,7 @@ func (m *Mixtures) MatchPreimage(preimage Content) (products []Product, isDecide
 		return nil, true
 	}
 	product := Product{PieceCount: len(aligned)}
-	if m.algorithm == SHA256 {
+	if m.algorithm == checksum.SHA256 {
 		for index, piece := range aligned {
 			variant := slices.Index(m.pieces[index], piece)
 			if variant < 0 {
@@ -86,7 +90,7 @@ func (m *Mixtures) alignContent(content Content) Content {
 // MayCollide reports whether different mixtures of m and other may collide structurally, at any lengths. If not,
 // equal checksums mean equal contents under the assumption.
 func (m *Mixtures) MayCollide(other *Mixtures) bool {
-	if m.algorithm == SHA256 {
+	if m.algorithm == checksum.SHA256 {
 		return false
 	}
 	for _, source := range []*Mixtures{m, other} {
@@ -133,7 +137,7 @@ func (m *Mixtures) hasCollidingVersions(other *Mixtures) bool {
 		if index < 0 {
 			continue
 		}
-		if m.algorithm.IsResidue(sum) || slices.Contains(m.principalSums, sum) || slices.Contains(other.principalSums, sum) ||
+		if IsResidue(m.algorithm, sum) || slices.Contains(m.principalSums, sum) || slices.Contains(other.principalSums, sum) ||
 			len(m.pieceCounts) > 1 && contents[index].GetLength() == contents[0].GetLength() {
 			return true
 		}
@@ -151,7 +155,7 @@ func (m *Mixtures) hasCollidingVersions(other *Mixtures) bool {
 const shortMixtureLimit = 1 << 10
 
 // visitShortMixtures calls visit for each mixture of the first few lengths.
-func (m *Mixtures) visitShortMixtures(visit func(sum Sum, getContent func() Content)) {
+func (m *Mixtures) visitShortMixtures(visit func(sum checksum.Sum, getContent func() Content)) {
 	parities, pieceCount, remainingCount := []uint32{0}, 0, shortMixtureLimit
 	for _, targetCount := range m.pieceCounts {
 		for ; pieceCount < targetCount; pieceCount++ {
@@ -180,9 +184,9 @@ func (m *Mixtures) visitShortMixtures(visit func(sum Sum, getContent func() Cont
 }
 
 func (m *Mixtures) hasCollidingShortMixtures(other *Mixtures) (hasCollision bool) {
-	contents := map[Sum]func() Content{}
+	contents := map[checksum.Sum]func() Content{}
 	for _, source := range []*Mixtures{m, other} {
-		source.visitShortMixtures(func(sum Sum, getContent func() Content) {
+		source.visitShortMixtures(func(sum checksum.Sum, getContent func() Content) {
 			hasCollision = hasCollision || contents[sum] != nil && !contents[sum]().isEqual(getContent())
 			contents[sum] = getContent
 		})

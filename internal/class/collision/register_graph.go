@@ -1,8 +1,10 @@
-package checksum
+package collision
 
 import (
 	"maps"
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // The CRC of some data depends on a prefix only through the register that the prefix leaves. Data that holds its own CRCs returns
@@ -24,7 +26,7 @@ type registerGraph struct {
 	// followed has the versions whose paths the graph holds, the base versions first.
 	followed [][]int
 	// switchedNodes has, by their CRC, the nodes at possible lengths to which some path leads that is no base version.
-	switchedNodes map[Sum][]int32
+	switchedNodes map[checksum.Sum][]int32
 	// hasJunction means that a path returns to a junction, or meets another path.
 	hasJunction, isIncomplete bool
 }
@@ -50,16 +52,18 @@ type graphLevel struct {
 type graphBuilder struct {
 	*Mixtures
 	*registerGraph
-	junctions     []Sum
+	junctions     []checksum.Sum
 	piece         int
 	current, next graphLevel
 }
 
 // listFixedSums returns the CRCs of empty data, and of data that ends with its own CRC.
-func (a Algorithm) listFixedSums() []Sum { return []Sum{NewCRCSum(0), clearedCRC, a.getRing().residue} }
+func listFixedSums(a checksum.Algorithm) []checksum.Sum {
+	return []checksum.Sum{checksum.NewCRCSum(0), clearedCRC, getRing(a).residue}
+}
 
 // listJunctions returns the fixed CRCs, and those that base versions have at more lengths than chance explains.
-func (m *Mixtures) listJunctions() []Sum {
+func (m *Mixtures) listJunctions() []checksum.Sum {
 	// An element has a CRC in its high half, and a number of pieces.
 	var prefixes []uint64
 	for _, variants := range m.baseVersions {
@@ -69,13 +73,13 @@ func (m *Mixtures) listJunctions() []Sum {
 	}
 	slices.Sort(prefixes)
 	prefixes = slices.Compact(prefixes)
-	junctions, distance := m.algorithm.listFixedSums(), 1
+	junctions, distance := listFixedSums(m.algorithm), 1
 	for count := len(prefixes); count > coincidenceLimit; count /= 32 {
 		distance++
 	}
 	for index := distance; index < len(prefixes); index++ {
 		if prefixes[index]>>32 == prefixes[index-distance]>>32 {
-			junctions = append(junctions, NewCRCSum(uint32(prefixes[index]>>32)))
+			junctions = append(junctions, checksum.NewCRCSum(uint32(prefixes[index]>>32)))
 		}
 	}
 	slices.Sort(junctions)
@@ -119,7 +123,7 @@ func (m *Mixtures) getGraph() *registerGraph {
 	if m.graph != nil {
 		return m.graph
 	}
-	m.graph = &registerGraph{nodes: []registerNode{{}}, followed: m.listComparedVersions(len(m.pieces)), switchedNodes: map[Sum][]int32{}}
+	m.graph = &registerGraph{nodes: []registerNode{{}}, followed: m.listComparedVersions(len(m.pieces)), switchedNodes: map[checksum.Sum][]int32{}}
 	b := &graphBuilder{
 		Mixtures: m, registerGraph: m.graph, junctions: m.listJunctions(),
 		current: graphLevel{[]int32{0}, map[uint32]int32{0: 0}, map[int32][]int{}}, next: graphLevel{nil, map[uint32]int32{}, map[int32][]int{}},

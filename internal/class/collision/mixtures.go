@@ -1,4 +1,4 @@
-package checksum
+package collision
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sort"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // Change is one step in the history of the data: what a process kill at Time leaves.
@@ -30,7 +32,7 @@ const (
 // Mixtures is the contents that crashes can leave of some data. A version is a mixture that is likely to
 // be a preimage, because the data has held it or its writers have aimed at it. It is not safe for concurrent use.
 type Mixtures struct {
-	algorithm Algorithm
+	algorithm checksum.Algorithm
 	pieces    [][]string
 	// ends[i] is the length of the first i pieces, and pieceCounts lists the possible i in ascending order.
 	ends, pieceCounts []int
@@ -38,7 +40,7 @@ type Mixtures struct {
 	// principalVersions are the complete ones: those that precede an overwrite, and the ordinal ones.
 	principalVersions [][]int
 	// principalSums has an element for each of them, which is empty until that is hashed.
-	principalSums []Sum
+	principalSums []checksum.Sum
 	// baseVersions are the principal versions that are no prefix of the next, and the mixture that has lost all data.
 	// Each of their prefixes is a version.
 	baseVersions [][]int
@@ -50,7 +52,7 @@ type Mixtures struct {
 	patterns     patternIndex
 	graph        *registerGraph
 	// versions maps a checksum to the versions that have it.
-	versions map[Sum][]versionReference
+	versions map[checksum.Sum][]versionReference
 
 	// For a CRC, terms[i][v] is the remainder of variant v of piece i, times unshifts[i+1]. unshifts[i] is
 	// x^(-8 ends[i]), so a term does not depend on what follows its piece.
@@ -69,19 +71,19 @@ type versionReference struct {
 // NewMixtures indexes the data whose piece i is one of pieces[i], which are distinct and of one length
 // above 0. The data consists of the first n pieces for some n in pieceCounts, which is ascending. Before
 // the first change in history, which NewMixtures sorts, it has all pieces in their first variant.
-func NewMixtures(algorithm Algorithm, pieces [][]string, pieceCounts []int, history []Change) *Mixtures {
+func NewMixtures(algorithm checksum.Algorithm, pieces [][]string, pieceCounts []int, history []Change) *Mixtures {
 	slices.SortStableFunc(history, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
 	m := &Mixtures{
 		algorithm: algorithm, pieces: pieces, ends: make([]int, len(pieces)+1), pieceCounts: pieceCounts,
-		history: history, versions: map[Sum][]versionReference{},
+		history: history, versions: map[checksum.Sum][]versionReference{},
 	}
 	for index, variants := range pieces {
 		m.ends[index+1] = m.ends[index] + len(variants[0])
 	}
 	m.selectPrincipalVersions()
 	m.selectBaseVersions()
-	m.principalSums = make([]Sum, len(m.principalVersions))
-	if algorithm != SHA256 {
+	m.principalSums = make([]checksum.Sum, len(m.principalVersions))
+	if algorithm != checksum.SHA256 {
 		m.computeTerms()
 		m.sumVersions()
 	}
@@ -199,7 +201,7 @@ func isZeros(data string) bool { return data[0] == 0 && data[1:] == data[:len(da
 
 // addPrefixVersions indexes the prefixes of baseVersions[base]. listSums returns the checksums of those with each of
 // pieceCounts, which is ascending.
-func (m *Mixtures) addPrefixVersions(base int, listSums func(pieceCounts []int) []Sum) {
+func (m *Mixtures) addPrefixVersions(base int, listSums func(pieceCounts []int) []checksum.Sum) {
 	variants, principals := m.baseVersions[base], m.principalVersions[m.principalStarts[base]:m.principalStarts[base+1]]
 	pieceCounts := slices.Clone(m.listPieceCounts(len(variants)))
 	for _, principal := range principals {
@@ -222,8 +224,8 @@ func (m *Mixtures) listPieceCounts(maximum int) []int {
 }
 
 // hashVersions indexes versions until one has the SHA-256 sum, or none is left.
-func (m *Mixtures) hashVersions(sum Sum) {
-	for ; m.algorithm == SHA256 && m.indexedCount <= len(m.baseVersions) && m.versions[sum] == nil; m.indexedCount++ {
+func (m *Mixtures) hashVersions(sum checksum.Sum) {
+	for ; m.algorithm == checksum.SHA256 && m.indexedCount <= len(m.baseVersions) && m.versions[sum] == nil; m.indexedCount++ {
 		if m.indexedCount == len(m.baseVersions) {
 			m.hashHistory()
 			continue
@@ -232,13 +234,13 @@ func (m *Mixtures) hashVersions(sum Sum) {
 		// The second precedes the first, which has lost all data and rarely has a stored checksum.
 		base := (len(m.baseVersions) + 1 - m.indexedCount) % len(m.baseVersions)
 		variants := m.baseVersions[base]
-		m.addPrefixVersions(base, func(pieceCounts []int) (sums []Sum) {
-			state, hashedCount := m.algorithm.newHash(), 0
+		m.addPrefixVersions(base, func(pieceCounts []int) (sums []checksum.Sum) {
+			state, hashedCount := m.algorithm.NewHash(), 0
 			for _, pieceCount := range pieceCounts {
 				for ; hashedCount < pieceCount; hashedCount++ {
 					state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
 				}
-				sums = append(sums, Sum(state.Sum(nil)))
+				sums = append(sums, checksum.Sum(state.Sum(nil)))
 			}
 			return sums
 		})
@@ -246,7 +248,7 @@ func (m *Mixtures) hashVersions(sum Sum) {
 }
 
 func (m *Mixtures) hashHistory() {
-	state, hashedCount, remainingBytes, previousCount := m.algorithm.newHash(), 0, hashedByteLimit+m.ends[len(m.pieces)], 0
+	state, hashedCount, remainingBytes, previousCount := m.algorithm.NewHash(), 0, hashedByteLimit+m.ends[len(m.pieces)], 0
 	for changeCount, variants := range m.iterateHistory() {
 		isHashed := func(change Change) bool { return change.Piece != Length && change.Piece < hashedCount }
 		if len(variants) < hashedCount || slices.ContainsFunc(m.history[previousCount:changeCount], isHashed) {
@@ -260,7 +262,7 @@ func (m *Mixtures) hashHistory() {
 		for ; hashedCount < len(variants); hashedCount++ {
 			state.Write(viewBytes(m.pieces[hashedCount][variants[hashedCount]]))
 		}
-		if sum := Sum(state.Sum(nil)); m.versions[sum] == nil {
+		if sum := checksum.Sum(state.Sum(nil)); m.versions[sum] == nil {
 			m.versions[sum] = []versionReference{{changeCount: changeCount, pieceCount: len(variants)}}
 		}
 		previousCount = changeCount
@@ -268,7 +270,7 @@ func (m *Mixtures) hashHistory() {
 }
 
 func (m *Mixtures) computeTerms() {
-	r := m.algorithm.getRing()
+	r := getRing(m.algorithm)
 	m.terms, m.unshifts = make([][]uint32, len(m.pieces)), append(make([]uint32, 0, len(m.pieces)+1), polynomialOne)
 	var stepLength int
 	var step, inverseStep uint32
@@ -287,18 +289,18 @@ func (m *Mixtures) computeTerms() {
 }
 
 func (m *Mixtures) computeTerm(piece int, data string) uint32 {
-	r := m.algorithm.getRing()
+	r := getRing(m.algorithm)
 	return r.multiplyPolynomials(r.computeRemainder(data), m.unshifts[piece+1])
 }
 
 // convertToSum returns the CRC of pieceCount pieces whose terms add up to parity.
-func (m *Mixtures) convertToSum(parity uint32, pieceCount int) Sum {
-	return NewCRCSum(^m.algorithm.getRing().multiplyPolynomials(^parity, m.shifts[pieceCount]))
+func (m *Mixtures) convertToSum(parity uint32, pieceCount int) checksum.Sum {
+	return checksum.NewCRCSum(^getRing(m.algorithm).multiplyPolynomials(^parity, m.shifts[pieceCount]))
 }
 
 // convertToParity is the inverse of convertToSum.
-func (m *Mixtures) convertToParity(sum Sum, pieceCount int) uint32 {
-	return ^m.algorithm.getRing().multiplyPolynomials(^sum.GetCRC(), m.unshifts[pieceCount])
+func (m *Mixtures) convertToParity(sum checksum.Sum, pieceCount int) uint32 {
+	return ^getRing(m.algorithm).multiplyPolynomials(^sum.GetCRC(), m.unshifts[pieceCount])
 }
 
 // listParities returns the parity of each prefix of variants, from the empty one on.
@@ -312,7 +314,7 @@ func (m *Mixtures) listParities(variants []int) []uint32 {
 
 func (m *Mixtures) sumVersions() {
 	for base, variants := range m.baseVersions {
-		m.addPrefixVersions(base, func(pieceCounts []int) (sums []Sum) {
+		m.addPrefixVersions(base, func(pieceCounts []int) (sums []checksum.Sum) {
 			parities := m.listParities(variants)
 			for _, pieceCount := range pieceCounts {
 				sums = append(sums, m.convertToSum(parities[pieceCount], pieceCount))
@@ -356,13 +358,13 @@ func (m *Mixtures) getContent(variants []int) Content {
 }
 
 // ListVersionSums returns the checksums of the versions, sorted.
-func (m *Mixtures) ListVersionSums() []Sum {
+func (m *Mixtures) ListVersionSums() []checksum.Sum {
 	m.hashVersions("")
 	return slices.Sorted(maps.Keys(m.versions))
 }
 
 // FindVersions returns the versions that have the checksum sum.
-func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
+func (m *Mixtures) FindVersions(sum checksum.Sum) (contents []Content) {
 	for _, variants := range m.findVariants(sum) {
 		contents = append(contents, m.getContent(variants))
 	}
@@ -370,7 +372,7 @@ func (m *Mixtures) FindVersions(sum Sum) (contents []Content) {
 }
 
 // findVariants is FindVersions with the variant of each piece in place of its bytes.
-func (m *Mixtures) findVariants(sum Sum) (versions [][]int) {
+func (m *Mixtures) findVariants(sum checksum.Sum) (versions [][]int) {
 	m.hashVersions(sum)
 	references := m.versions[sum]
 	for ; len(references) > 0 && references[0].variants != nil; references = references[1:] {

@@ -1,4 +1,4 @@
-package checksum
+package collision
 
 import (
 	"math/bits"

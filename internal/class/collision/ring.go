@@ -1,9 +1,11 @@
-package checksum
+package collision
 
 import (
 	"hash/crc32"
 	"math/bits"
 	"sync"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // ring is the polynomials over GF(2) modulo the generator of a CRC. Bit 31 is the coefficient of x^0.
@@ -13,22 +15,22 @@ type ring struct {
 	// byteShift is x^8, which appends a zero byte, and byteUnshift is its inverse.
 	byteShift, byteUnshift uint32
 	// residue is the CRC of any data that is followed by its own CRC, in little-endian order.
-	residue Sum
+	residue checksum.Sum
 }
 
 const polynomialOne = 1 << 31
 
 var ringGetters = [...]func() *ring{
-	CRC32:  sync.OnceValue(func() *ring { return newRing(crc32.IEEE) }),
-	CRC32C: sync.OnceValue(func() *ring { return newRing(crc32.Castagnoli) }),
+	checksum.CRC32:  sync.OnceValue(func() *ring { return newRing(crc32.IEEE) }),
+	checksum.CRC32C: sync.OnceValue(func() *ring { return newRing(crc32.Castagnoli) }),
 }
 
-func (a Algorithm) getRing() *ring { return ringGetters[a]() }
+func getRing(a checksum.Algorithm) *ring { return ringGetters[a]() }
 
 func newRing(generator uint32) *ring {
 	r := &ring{generator: generator, table: crc32.MakeTable(generator), byteShift: polynomialOne >> 8}
 	r.byteUnshift = r.raisePolynomial(generator<<1|1, 8) // The inverse of x is (generator - 1) / x.
-	r.residue = NewCRCSum(crc32.Checksum(make([]byte, crcLength), r.table))
+	r.residue = checksum.NewCRCSum(crc32.Checksum(make([]byte, crcLength), r.table))
 	return r
 }
 

@@ -1,4 +1,4 @@
-package checksum
+package collision
 
 import (
 	"encoding/hex"
@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/pattern"
 )
 
@@ -26,29 +27,29 @@ const (
 )
 
 // Encoder returns the bytes of a field that holds a checksum.
-type Encoder func(Sum) string
+type Encoder func(checksum.Sum) string
 
 // ListEncoders returns the usual encodings of the algorithm's checksums.
-func (a Algorithm) ListEncoders() []Encoder {
-	if a == SHA256 {
+func ListEncoders(a checksum.Algorithm) []Encoder {
+	if a == checksum.SHA256 {
 		return slices.Clone(standardEncoders[:3])
 	}
 	return slices.Clone(standardEncoders)
 }
 
 var standardEncoders = []Encoder{
-	func(sum Sum) string { return string(sum) },
+	func(sum checksum.Sum) string { return string(sum) },
 	reverseBytes,
-	func(sum Sum) string { return hex.EncodeToString([]byte(sum)) },
-	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 16) },
-	func(sum Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 10) },
-	func(sum Sum) string { return string(invertCRC(sum)) },
-	func(sum Sum) string { return reverseBytes(invertCRC(sum)) },
+	func(sum checksum.Sum) string { return hex.EncodeToString([]byte(sum)) },
+	func(sum checksum.Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 16) },
+	func(sum checksum.Sum) string { return strconv.FormatUint(uint64(sum.GetCRC()), 10) },
+	func(sum checksum.Sum) string { return string(invertCRC(sum)) },
+	func(sum checksum.Sum) string { return reverseBytes(invertCRC(sum)) },
 }
 
-func invertCRC(sum Sum) Sum { return NewCRCSum(^sum.GetCRC()) }
+func invertCRC(sum checksum.Sum) checksum.Sum { return checksum.NewCRCSum(^sum.GetCRC()) }
 
-func reverseBytes(sum Sum) string {
+func reverseBytes(sum checksum.Sum) string {
 	reversed := []byte(sum)
 	slices.Reverse(reversed)
 	return string(reversed)
@@ -60,19 +61,19 @@ type TearTest func(field string) bool
 // IsCrashDamage reports whether sum, which has no known preimage, is what a crash has made of a checksum field. An intact CRC can
 // resemble a torn one, so such an artifact must also satisfy occursAtTear, which is nil for a checksum too long for that.
 // m is the data that sum is compared with. It must be nil if that data may have a length outside the result of ListArtifactLengths.
-func (r *Registry) IsCrashDamage(sum Sum, m *Mixtures, encoders []Encoder, occursAtTear TearTest) bool {
+func (r *Registry) IsCrashDamage(sum checksum.Sum, m *Mixtures, encoders []Encoder, occursAtTear TearTest) bool {
 	return IsFillerOrPattern(sum, m, encoders) || r.IsArtifact(sum, m, encoders) &&
 		(occursAtTear == nil || slices.ContainsFunc(encoders, func(encode Encoder) bool { return occursAtTear(encode(sum)) }))
 }
 
 // IsArtifact reports whether one of encoders maps sum to an artifact. m is nil, or the data that sum is compared with.
-func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
+func (r *Registry) IsArtifact(sum checksum.Sum, m *Mixtures, encoders []Encoder) bool {
 	if IsFillerOrPattern(sum, m, encoders) {
 		return true
 	}
 	nearby := m.indexPatterns()
-	var spliced []Sum
-	if len(r.sums) <= spliceLimit || r.algorithm == SHA256 {
+	var spliced []checksum.Sum
+	if len(r.sums) <= spliceLimit || r.algorithm == checksum.SHA256 {
 		spliced = r.sums
 	}
 	if m != nil {
@@ -86,7 +87,7 @@ func (r *Registry) IsArtifact(sum Sum, m *Mixtures, encoders []Encoder) bool {
 }
 
 // IsFillerOrPattern is IsArtifact for the artifacts that need no tear inside the field: one repeated byte, and output of io.pattern.
-func IsFillerOrPattern(sum Sum, m *Mixtures, encoders []Encoder) bool {
+func IsFillerOrPattern(sum checksum.Sum, m *Mixtures, encoders []Encoder) bool {
 	return slices.ContainsFunc(encoders, func(encode Encoder) bool { return isRepetition(encode(sum)) }) ||
 		len(m.indexPatterns().fields.listBounds(sum, encoders)) > 0
 }
@@ -99,16 +100,16 @@ func isFiller(field string) bool {
 }
 
 // isFragment reports whether field is the start or the end of the field of one of sums, with zeros or nothing for the rest.
-func isFragment(field string, sums []Sum, encode Encoder) bool {
+func isFragment(field string, sums []checksum.Sum, encode Encoder) bool {
 	field = strings.Trim(field, "\x00")
-	return slices.ContainsFunc(sums, func(sum Sum) bool {
+	return slices.ContainsFunc(sums, func(sum checksum.Sum) bool {
 		known := encode(sum)
 		return strings.HasPrefix(known, field) || strings.HasSuffix(known, field)
 	})
 }
 
 // isSplice reports whether field has two parts: one from the field of one of sums, and one from another or from margins.
-func isSplice(field string, sums []Sum, encode Encoder, margins []string) bool {
+func isSplice(field string, sums []checksum.Sum, encode Encoder, margins []string) bool {
 	prefixLength, suffixLength, cutLength := 0, 0, 0
 	for _, sum := range sums {
 		known := encode(sum)
@@ -139,7 +140,7 @@ type patternIndex struct {
 }
 
 func (m *Mixtures) indexPatterns() patternIndex {
-	if m == nil || m.algorithm == SHA256 {
+	if m == nil || m.algorithm == checksum.SHA256 {
 		return patternIndex{}
 	}
 	if m.patterns.fields != nil {

@@ -1,9 +1,11 @@
-package checksum
+package collision
 
 import (
 	"slices"
 	"sort"
 	"strings"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 const (
@@ -15,23 +17,28 @@ const (
 	// replacementLimit bounds the pieces that addSingleReplacements tests. Each variant may match by chance.
 	replacementLimit = 1 << 16
 	// clearedCRC is the CRC of data that clears the register, which zeros then do not change.
-	clearedCRC Sum = "\xff\xff\xff\xff"
+	clearedCRC checksum.Sum = "\xff\xff\xff\xff"
 )
 
+// ContainsResidue reports whether IsResidue holds for one of sums.
+func ContainsResidue(a checksum.Algorithm, sums []checksum.Sum) bool {
+	return slices.ContainsFunc(sums, func(sum checksum.Sum) bool { return IsResidue(a, sum) })
+}
+
 // IsResidue reports whether sum is the CRC of all data that ends with its own CRC, in little-endian order, inverted or not.
-func (a Algorithm) IsResidue(sum Sum) bool {
-	return a != SHA256 && (sum == clearedCRC || sum == a.getRing().residue)
+func IsResidue(a checksum.Algorithm, sum checksum.Sum) bool {
+	return a != checksum.SHA256 && (sum == clearedCRC || sum == getRing(a).residue)
 }
 
 // MatchStoredSum returns the mixtures with the checksum sum, whose only known preimages are the versions of m, which has one length.
 // isDecided is false if the caller must enumerate.
-func (m *Mixtures) MatchStoredSum(sum Sum, occursAtTear TearTest) (products []Product, isDecided bool) {
+func (m *Mixtures) MatchStoredSum(sum checksum.Sum, occursAtTear TearTest) (products []Product, isDecided bool) {
 	registry := NewRegistry(m.algorithm)
 	registry.AddVersions(sum, m)
-	if m.algorithm == SHA256 {
+	if m.algorithm == checksum.SHA256 {
 		occursAtTear = nil
 	}
-	if len(registry.ListPreimages(sum)) == 0 && !registry.IsCrashDamage(sum, m, m.algorithm.ListEncoders(), occursAtTear) {
+	if len(registry.ListPreimages(sum)) == 0 && !registry.IsCrashDamage(sum, m, ListEncoders(m.algorithm), occursAtTear) {
 		return m.MatchUnknownSum(sum, registry)
 	}
 	return m.MatchKnownSum(sum, registry, occursAtTear)
@@ -39,12 +46,12 @@ func (m *Mixtures) MatchStoredSum(sum Sum, occursAtTear TearTest) (products []Pr
 
 // MatchKnownSum returns the mixtures with the checksum sum, of any length, apart from chance collisions. The result is
 // complete only if sum has a preimage in registry, or is crash damage. isDecided is false if the caller must enumerate.
-func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry, occursAtTear TearTest) (products []Product, isDecided bool) {
+func (m *Mixtures) MatchKnownSum(sum checksum.Sum, registry *Registry, occursAtTear TearTest) (products []Product, isDecided bool) {
 	s := m.findAnchors(sum, registry)
-	if m.algorithm.IsResidue(sum) {
+	if IsResidue(m.algorithm, sum) {
 		s.addTrailers(registry, occursAtTear)
 	}
-	if m.algorithm != SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
+	if m.algorithm != checksum.SHA256 && len(s.products) > 0 && len(m.pieceCounts) > 1 {
 		s.extendAnchors()
 	}
 	if s.isIncomplete {
@@ -54,13 +61,13 @@ func (m *Mixtures) MatchKnownSum(sum Sum, registry *Registry, occursAtTear TearT
 }
 
 // MatchUnknownSum returns all mixtures with the checksum sum, which needs no known preimage. isDecided is false if there are too many.
-func (m *Mixtures) MatchUnknownSum(sum Sum, registry *Registry) (products []Product, isDecided bool) {
+func (m *Mixtures) MatchUnknownSum(sum checksum.Sum, registry *Registry) (products []Product, isDecided bool) {
 	return m.findAnchors(sum, registry).solveAllLengths(registry)
 }
 
-func (m *Mixtures) findAnchors(sum Sum, registry *Registry) *anchorSearch {
+func (m *Mixtures) findAnchors(sum checksum.Sum, registry *Registry) *anchorSearch {
 	s := &anchorSearch{Mixtures: m, sum: sum, productsByCount: map[int][]Product{}, anchorsByCount: map[int][]Content{}, exactCount: -1}
-	if m.algorithm != SHA256 {
+	if m.algorithm != checksum.SHA256 {
 		s.solveShortLengths()
 		for _, variants := range m.findVariants(sum) {
 			s.addAnchor(m.getContent(variants))
@@ -69,7 +76,7 @@ func (m *Mixtures) findAnchors(sum Sum, registry *Registry) *anchorSearch {
 	for _, preimage := range registry.ListPreimages(sum) {
 		s.addPreimage(preimage)
 	}
-	if m.algorithm != SHA256 && s.exactCount < len(m.pieces) {
+	if m.algorithm != checksum.SHA256 && s.exactCount < len(m.pieces) {
 		s.addGraphPaths()
 		s.addSingleReplacements()
 		for _, preimage := range registry.ListPreimages(sum) {
@@ -144,7 +151,7 @@ func (s *anchorSearch) hasMatch(aligned Content) bool {
 // anchorSearch collects anchors, which are contents with one checksum, and the mixtures that collide with each.
 type anchorSearch struct {
 	*Mixtures
-	sum             Sum
+	sum             checksum.Sum
 	products        []Product
 	productsByCount map[int][]Product
 	anchorsByCount  map[int][]Content
@@ -294,8 +301,8 @@ func getTrailer(anchor Content) string {
 }
 
 // decodeTrailer returns the CRC of the data that has the CRC residue when trailer follows it.
-func decodeTrailer(residue Sum, trailer string) Sum {
-	stored := Sum(reverseBytes(Sum(trailer)))
+func decodeTrailer(residue checksum.Sum, trailer string) checksum.Sum {
+	stored := checksum.Sum(reverseBytes(checksum.Sum(trailer)))
 	if residue == clearedCRC {
 		return invertCRC(stored)
 	}
@@ -303,10 +310,10 @@ func decodeTrailer(residue Sum, trailer string) Sum {
 }
 
 // isDamagedTrailer is IsCrashDamage for stored, the CRC in the last bytes of the first pieceCount pieces.
-func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored Sum, registry *Registry, occursAtTear TearTest) bool {
+func (s *anchorSearch) isDamagedTrailer(pieceCount int, stored checksum.Sum, registry *Registry, occursAtTear TearTest) bool {
 	data, encoders, length := s.Mixtures, []Encoder{reverseBytes}, s.ends[pieceCount]
 	if s.sum == clearedCRC {
-		encoders[0] = func(sum Sum) string { return reverseBytes(invertCRC(sum)) }
+		encoders[0] = func(sum checksum.Sum) string { return reverseBytes(invertCRC(sum)) }
 	}
 	containsLength := func(lengths LengthRange) bool { return lengths.Minimum <= length && length <= lengths.Maximum }
 	if ranges := s.ListArtifactLengths(stored, encoders); len(ranges) > 0 && !slices.ContainsFunc(ranges, containsLength) {
@@ -378,16 +385,16 @@ func (p Product) selectMixture() []int {
 }
 
 // HasEqualPrefixSums reports whether two prefixes of content have the same CRC, among those of the ascending lengths.
-func (a Algorithm) HasEqualPrefixSums(content Content, lengths []int64) bool {
-	if a == SHA256 {
+func HasEqualPrefixSums(a checksum.Algorithm, content Content, lengths []int64) bool {
+	if a == checksum.SHA256 {
 		return false
 	}
-	state, isSeen := a.newHash(), map[Sum]bool{}
+	state, isSeen := a.NewHash(), map[checksum.Sum]bool{}
 	var position int64
 	for _, piece := range content {
 		for ; len(lengths) > 0 && lengths[0] <= position+int64(len(piece)); lengths = lengths[1:] {
 			state.Write(viewBytes(piece[:lengths[0]-position]))
-			sum := Sum(state.Sum(nil))
+			sum := checksum.Sum(state.Sum(nil))
 			if isSeen[sum] {
 				return true
 			}
@@ -404,11 +411,11 @@ func (a Algorithm) HasEqualPrefixSums(content Content, lengths []int64) bool {
 
 // HasLongerPrefix reports whether sum is the CRC of content followed by a non-empty prefix of following. That
 // explains a checksum whose length field was torn.
-func (a Algorithm) HasLongerPrefix(content, following Content, sum Sum) bool {
-	if a == SHA256 {
+func HasLongerPrefix(a checksum.Algorithm, content, following Content, sum checksum.Sum) bool {
+	if a == checksum.SHA256 {
 		return false
 	}
-	table, state, expected := a.getRing().table, ^a.ComputeSum(content...).GetCRC(), ^sum.GetCRC()
+	table, state, expected := getRing(a).table, ^a.ComputeSum(content...).GetCRC(), ^sum.GetCRC()
 	if state == expected {
 		return false
 	}

@@ -1,4 +1,4 @@
-package checksum
+package collision
 
 import (
 	"encoding/binary"
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/pattern"
 )
 
@@ -20,12 +21,12 @@ func generateData(random *rand.Rand, length int) string {
 	return string(data)
 }
 
-func appendCRC(algorithm Algorithm, body string) string {
+func appendCRC(algorithm checksum.Algorithm, body string) string {
 	return string(binary.LittleEndian.AppendUint32([]byte(body), algorithm.ComputeSum(body).GetCRC()))
 }
 
 // newOverwrite returns the mixtures of data that is overwritten with each of versions, one piece at a time.
-func newOverwrite(algorithm Algorithm, versions ...string) *Mixtures {
+func newOverwrite(algorithm checksum.Algorithm, versions ...string) *Mixtures {
 	pieces := make([][]string, len(versions[0])/pieceLength)
 	var history []Change
 	for ordinal, version := range versions {
@@ -41,7 +42,7 @@ func newOverwrite(algorithm Algorithm, versions ...string) *Mixtures {
 }
 
 // countMatches returns the number of mixtures in products, and requires that some of them have the checksum sum.
-func countMatches(t *testing.T, m *Mixtures, products []Product, sum Sum) (total float64) {
+func countMatches(t *testing.T, m *Mixtures, products []Product, sum checksum.Sum) (total float64) {
 	t.Helper()
 	for _, product := range products {
 		count, variants := 1.0, make([]int, product.PieceCount)
@@ -68,8 +69,8 @@ func requireMatchCount(t *testing.T, m *Mixtures, preimage string, expected floa
 }
 
 func TestStandardCheckValues(t *testing.T) {
-	for algorithm, expected := range map[Algorithm]string{
-		CRC32: "cbf43926", CRC32C: "e3069283", SHA256: "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225",
+	for algorithm, expected := range map[checksum.Algorithm]string{
+		checksum.CRC32: "cbf43926", checksum.CRC32C: "e3069283", checksum.SHA256: "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225",
 	} {
 		if actual := hex.EncodeToString([]byte(algorithm.ComputeSum("1234", "56789"))); actual != expected {
 			t.Errorf("%v returned %s, expected %s", algorithm, actual, expected)
@@ -79,7 +80,7 @@ func TestStandardCheckValues(t *testing.T) {
 
 func TestRandomDataMatchesOnlyItsVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for algorithm := range AlgorithmCount {
+	for algorithm := range checksum.AlgorithmCount {
 		versions := []string{generateData(random, 1600), generateData(random, 1600), generateData(random, 1600)}
 		m := newOverwrite(algorithm, versions...)
 		for _, version := range append(versions, versions[1][:800]+versions[0][800:]) {
@@ -97,7 +98,7 @@ func TestRandomDataMatchesOnlyItsVersion(t *testing.T) {
 
 func TestRecordsWithTheirOwnCRCCollide(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	for _, algorithm := range []Algorithm{CRC32, CRC32C} {
+	for _, algorithm := range []checksum.Algorithm{checksum.CRC32, checksum.CRC32C} {
 		for _, piecesPerRecord := range []int{1, 2, 5, 300} {
 			var versions [3]string
 			for index := range versions {
@@ -125,7 +126,7 @@ func forgeCollision(original, updated string, pieces []int) string {
 			difference[position] = original[position] ^ updated[position]
 		}
 	}
-	remainder := CRC32.getRing().computeRemainder(string(difference))
+	remainder := getRing(checksum.CRC32).computeRemainder(string(difference))
 	binary.LittleEndian.PutUint32(forged[end-4:], binary.LittleEndian.Uint32([]byte(original[end-4:]))^remainder)
 	return string(forged)
 }
@@ -135,19 +136,19 @@ func TestDistantPiecesCollide(t *testing.T) {
 	for pieceCount, pieces := range map[int][]int{5000: {3, 1000}, 90: {0, 40, 88}, 32: {1, 9, 20, 30}, 14: {0, 2, 5, 7, 11, 13}} {
 		original := generateData(random, pieceCount*pieceLength)
 		updated := forgeCollision(original, generateData(random, len(original)), pieces)
-		requireMatchCount(t, newOverwrite(CRC32, original, updated), original, 2)
+		requireMatchCount(t, newOverwrite(checksum.CRC32, original, updated), original, 2)
 	}
 }
 
 func TestMatchExactlyNeedsNoPreimage(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	for pieceCount, expected := range map[int]float64{24: 1, 38: 64, 64: 0} {
-		m := newOverwrite(CRC32, generateData(random, pieceCount*pieceLength), generateData(random, pieceCount*pieceLength))
+		m := newOverwrite(checksum.CRC32, generateData(random, pieceCount*pieceLength), generateData(random, pieceCount*pieceLength))
 		variants := make([]int, pieceCount)
 		for index := range variants {
 			variants[index] = random.IntN(2)
 		}
-		sum := CRC32.ComputeSum(m.getContent(variants)...)
+		sum := checksum.CRC32.ComputeSum(m.getContent(variants)...)
 		products, isDecided := m.MatchExactly(sum)
 		if count := countMatches(t, m, products, sum); count != expected || isDecided != (expected > 0) {
 			t.Errorf("%g mixtures of %d pieces match (decided: %t), expected %g", count, pieceCount, isDecided, expected)
@@ -156,16 +157,16 @@ func TestMatchExactlyNeedsNoPreimage(t *testing.T) {
 }
 
 func TestOnlyValuesOfKnownOriginAreArtifacts(t *testing.T) {
-	registry, stream := NewRegistry(CRC32), string(pattern.Generate("data", 300))
+	registry, stream := NewRegistry(checksum.CRC32), string(pattern.Generate("data", 300))
 	registry.AddPreimages("ABCD", Content{"some pay", "l", "oad"})
 	registry.AddPreimages("EFGH", Content{""})
-	m := NewMixtures(CRC32, [][]string{{stream[:200]}}, []int{1}, nil)
+	m := NewMixtures(checksum.CRC32, [][]string{{stream[:200]}}, []int{1}, nil)
 	for stored, expected := range map[string]bool{
 		"\x00\x00\x00\x00": true, "\xff\xff\xff\xff": true, "ABGH": true, "A\x00\x00\x00": true, "\x00FGH": true,
 		stream[200:204]: true, stream[200:203] + "\x00": true, stream[200:202] + "AB": true,
 		"yloa": false, "ABXH": false, "AFCH": false, "WXYZ": false, "WXY\x00": false, stream[200:202] + "XY": false,
 	} {
-		if actual := registry.IsArtifact(Sum(stored), m, CRC32.ListEncoders()); actual != expected {
+		if actual := registry.IsArtifact(checksum.Sum(stored), m, ListEncoders(checksum.CRC32)); actual != expected {
 			t.Errorf("IsArtifact(%q) is %t, expected %t", stored, actual, expected)
 		}
 	}
@@ -179,7 +180,7 @@ func TestUnalignedRewriteIsPrincipalVersion(t *testing.T) {
 		history = append(history, Change{time + 2, 1, 2 * step}, Change{time + 3, 2, step})
 	}
 	variants := []string{"a", "b", "c", "d", "e"}
-	m := NewMixtures(SHA256, [][]string{variants, variants, variants}, []int{3}, history)
+	m := NewMixtures(checksum.SHA256, [][]string{variants, variants, variants}, []int{3}, history)
 	if expected := []int{1, 2, 1}; !slices.ContainsFunc(m.principalVersions, func(v []int) bool { return slices.Equal(v, expected) }) {
 		t.Errorf("principalVersions = %v, expected %v among them", m.principalVersions, expected)
 	}

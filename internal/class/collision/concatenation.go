@@ -1,6 +1,10 @@
-package checksum
+package collision
 
-import "slices"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+)
 
 // prefixLimit bounds the prefixes of a concatenation that MayCollideAcrossLengths continues with the next operand.
 const prefixLimit = 64
@@ -13,17 +17,17 @@ type concatenationPrefix struct {
 
 // MayCollideAcrossLengths reports whether concatenations of mixtures of operands may have one CRC at different lengths, other than
 // by chance. That takes data which holds its own CRC, within an operand or across several.
-func (a Algorithm) MayCollideAcrossLengths(operands []*Mixtures) bool {
+func MayCollideAcrossLengths(a checksum.Algorithm, operands []*Mixtures) bool {
 	lengths, prefixes := map[uint32]int{}, []concatenationPrefix{{}}
-	for _, sum := range a.listFixedSums() {
+	for _, sum := range listFixedSums(a) {
 		lengths[sum.GetCRC()] = 0
 	}
 	for _, m := range operands {
 		if graph := m.getGraph(); graph.hasJunction || graph.isIncomplete {
 			return true
 		}
-		appendVersion := func(prefix concatenationPrefix, sum Sum, pieceCount int) concatenationPrefix {
-			return concatenationPrefix{a.getRing().multiplyPolynomials(prefix.crc, m.shifts[pieceCount]) ^ sum.GetCRC(), prefix.length + m.ends[pieceCount]}
+		appendVersion := func(prefix concatenationPrefix, sum checksum.Sum, pieceCount int) concatenationPrefix {
+			return concatenationPrefix{getRing(a).multiplyPolynomials(prefix.crc, m.shifts[pieceCount]) ^ sum.GetCRC(), prefix.length + m.ends[pieceCount]}
 		}
 		// Versions that are equally far from the last one belong together.
 		var extended []concatenationPrefix

@@ -1,8 +1,10 @@
-package checksum
+package collision
 
 import (
 	"slices"
+	"unsafe"
 
+	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -57,18 +59,18 @@ func (c Content) countSharedSuffix(pieceCount int, getPiece func(index int) stri
 
 // Registry holds the known preimages of one algorithm. It is not safe for concurrent use.
 type Registry struct {
-	algorithm Algorithm
-	preimages map[Sum][]Content
+	algorithm checksum.Algorithm
+	preimages map[checksum.Sum][]Content
 	// sums lists the keys of preimages in the order of their addition.
-	sums []Sum
+	sums []checksum.Sum
 	// isComputed holds the checksums that the writers of the data have computed, without their preimages.
 	isComputed map[trace.Checksum]bool
 }
 
 // NewRegistry returns a registry with the shortest preimages of the CRC 0 and of the residues.
-func NewRegistry(algorithm Algorithm) *Registry {
-	r := &Registry{algorithm: algorithm, preimages: map[Sum][]Content{}, isComputed: map[trace.Checksum]bool{}}
-	if algorithm != SHA256 {
+func NewRegistry(algorithm checksum.Algorithm) *Registry {
+	r := &Registry{algorithm: algorithm, preimages: map[checksum.Sum][]Content{}, isComputed: map[trace.Checksum]bool{}}
+	if algorithm != checksum.SHA256 {
 		for _, content := range []string{"", "\x00\x00\x00\x00", "\xff\xff\xff\xff"} {
 			r.AddPreimages(algorithm.ComputeSum(content), Content{content})
 		}
@@ -77,7 +79,7 @@ func NewRegistry(algorithm Algorithm) *Registry {
 }
 
 // AddPreimages records that each element of contents has the checksum sum.
-func (r *Registry) AddPreimages(sum Sum, contents ...Content) {
+func (r *Registry) AddPreimages(sum checksum.Sum, contents ...Content) {
 	for _, content := range contents {
 		if len(r.preimages[sum]) == 0 {
 			r.sums = append(r.sums, sum)
@@ -89,15 +91,15 @@ func (r *Registry) AddPreimages(sum Sum, contents ...Content) {
 }
 
 // ListSums returns the checksums with a preimage. A later result starts with every earlier one.
-func (r *Registry) ListSums() []Sum { return r.sums }
+func (r *Registry) ListSums() []checksum.Sum { return r.sums }
 
 // ListPreimages returns the known contents with the checksum sum. The caller must not modify the result.
-func (r *Registry) ListPreimages(sum Sum) []Content { return r.preimages[sum] }
+func (r *Registry) ListPreimages(sum checksum.Sum) []Content { return r.preimages[sum] }
 
 // AddVersions records the first few versions of m that have the checksum sum.
-func (r *Registry) AddVersions(sum Sum, m *Mixtures) {
+func (r *Registry) AddVersions(sum checksum.Sum, m *Mixtures) {
 	const versionLimit = 4
-	if r.algorithm == SHA256 && (len(r.preimages[sum]) > 0 || isFiller(string(sum))) {
+	if r.algorithm == checksum.SHA256 && (len(r.preimages[sum]) > 0 || isFiller(string(sum))) {
 		return
 	}
 	versions := m.findVariants(sum)
@@ -105,3 +107,6 @@ func (r *Registry) AddVersions(sum Sum, m *Mixtures) {
 		r.AddPreimages(sum, m.getContent(variants))
 	}
 }
+
+// viewBytes converts without copying. The caller must not modify the result.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

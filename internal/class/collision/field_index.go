@@ -1,8 +1,10 @@
-package checksum
+package collision
 
 import (
 	"slices"
 	"strings"
+
+	"lakemoor.example/crashcut/sdk/checksum"
 )
 
 // fewLengthsLimit is the number of lengths up to which the bytes around all of them are a negligible share of all CRCs.
@@ -22,7 +24,7 @@ func (x fieldIndex) addBound(field string, bound int) {
 	x[field] = LengthRange{min(known.Minimum, bound), max(known.Maximum, bound)}
 }
 
-func (x fieldIndex) listBounds(sum Sum, encoders []Encoder) (bounds []LengthRange) {
+func (x fieldIndex) listBounds(sum checksum.Sum, encoders []Encoder) (bounds []LengthRange) {
 	for _, encode := range encoders {
 		if known, isKnown := x[strings.Trim(encode(sum), "\x00")]; isKnown {
 			bounds = append(bounds, known)
@@ -33,7 +35,7 @@ func (x fieldIndex) listBounds(sum Sum, encoders []Encoder) (bounds []LengthRang
 
 // ListArtifactLengths returns the lengths of the data at which sum is pattern next to its end. At any other length,
 // the bytes are equal only by chance. The result is empty if the length does not decide whether sum is an artifact.
-func (m *Mixtures) ListArtifactLengths(sum Sum, encoders []Encoder) []LengthRange {
+func (m *Mixtures) ListArtifactLengths(sum checksum.Sum, encoders []Encoder) []LengthRange {
 	if len(m.pieceCounts) <= fewLengthsLimit || IsFillerOrPattern(sum, nil, encoders) {
 		return nil
 	}

@@ -1,13 +1,17 @@
-package checksum
+package collision
 
-import "slices"
+import (
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+)
 
 // collidingContentLimit bounds the results of ListCollidingContents.
 const collidingContentLimit = 64
 
 // ListCollidingContents returns the mixtures of pieces that differ from preimage and collide with it structurally. The variants
 // with one index count as a version. isComplete is false if there are too many.
-func (a Algorithm) ListCollidingContents(pieces [][]string, preimage Content) (contents []Content, isComplete bool) {
+func ListCollidingContents(a checksum.Algorithm, pieces [][]string, preimage Content) (contents []Content, isComplete bool) {
 	var history []Change
 	for index, variants := range pieces {
 		for variant := range variants {
@@ -41,7 +45,7 @@ func (a Algorithm) ListCollidingContents(pieces [][]string, preimage Content) (c
 
 // ShortPrefixes holds the CRCs that the prefixes of some data can have, as far as they are few enough to be solved exactly.
 type ShortPrefixes struct {
-	algorithm Algorithm
+	algorithm checksum.Algorithm
 	// prefixes starts with the empty one.
 	prefixes []prefixSums
 }
@@ -54,13 +58,13 @@ type prefixSums struct {
 }
 
 // NewShortPrefixes returns the ShortPrefixes of empty data. algorithm is a CRC.
-func NewShortPrefixes(algorithm Algorithm) *ShortPrefixes {
+func NewShortPrefixes(algorithm checksum.Algorithm) *ShortPrefixes {
 	return &ShortPrefixes{algorithm, []prefixSums{{unshift: polynomialOne, offset: ^uint32(0)}}}
 }
 
 // AppendPiece extends the data by one of variants. It returns false if that gives too many CRCs, and must not be called again then.
 func (p *ShortPrefixes) AppendPiece(variants []string) bool {
-	r, next := p.algorithm.getRing(), p.prefixes[len(p.prefixes)-1]
+	r, next := getRing(p.algorithm), p.prefixes[len(p.prefixes)-1]
 	next.length += int64(len(variants[0]))
 	next.unshift = r.multiplyPolynomials(next.unshift, r.raisePolynomial(r.byteUnshift, len(variants[0])))
 	first := r.computeRemainder(variants[0])
@@ -76,10 +80,10 @@ func (p *ShortPrefixes) AppendPiece(variants []string) bool {
 }
 
 // MayHaveSum reports whether sum is among the CRCs of the prefixes of minimumLength to maximumLength bytes.
-func (p *ShortPrefixes) MayHaveSum(sum Sum, minimumLength, maximumLength int64) bool {
+func (p *ShortPrefixes) MayHaveSum(sum checksum.Sum, minimumLength, maximumLength int64) bool {
 	for index := len(p.prefixes) - 1; index >= 0 && p.prefixes[index].length >= minimumLength; index-- {
 		if prefix := &p.prefixes[index]; prefix.length <= maximumLength &&
-			prefix.span.reduceVector(p.algorithm.getRing().multiplyPolynomials(^sum.GetCRC(), prefix.unshift)^prefix.offset) == 0 {
+			prefix.span.reduceVector(getRing(p.algorithm).multiplyPolynomials(^sum.GetCRC(), prefix.unshift)^prefix.offset) == 0 {
 			return true
 		}
 	}
