@@ -16,9 +16,9 @@ run_check() {
 	grep -v '^target: ' report.txt | head -n 16 | cut -c 1-220
 }
 
-# Build the Go files of this directory as a target in a module of its own, like examples/kvstore.
+# Build server.go and the shared store_main.go as a target in a module of its own, like examples/kvstore.
 [ -f "${SOURCE_DIRECTORY:-}/go.mod" ] || abort_harness "SOURCE_DIRECTORY is not a checkout"
-cp "$case_directory"/*.go "$SOURCE_DIRECTORY"/examples/kvstore/go.{mod,sum} . &&
+cp "$case_directory"/{server.go,../../store_main.go} "$SOURCE_DIRECTORY"/examples/kvstore/go.{mod,sum} . &&
 	go mod edit -replace "lakemoor.example/crashcut=$SOURCE_DIRECTORY" &&
 	CGO_ENABLED=0 go build -trimpath -buildvcs=false -o store . || abort_harness "cannot build the target"
 
