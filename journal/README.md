@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, the options with their figures, what failed, and the choice. It describes the
 code of its time; the [manual](../README.md#manual) describes the current one. [bugs/](bugs) has one file per fixed bug, named by its area.
+The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` and `efficiency` of `bench/cluster`, are in commit `f3f1928`.
 
 ## States and models
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/credentials"
@@ -45,14 +44,14 @@ type submission struct {
 	cpuSeconds float64
 }
 
-func (b *benchmark) prepareSubmission(d developer, jobs []plannedJob, flags []string) (*submission, error) {
+func (b *benchmark) prepareSubmission(d developer, jobs []plannedJob) (*submission, error) {
 	directory, err := os.MkdirTemp(d.directory, "")
 	if err != nil {
 		return nil, err
 	}
 	s := &submission{sources: map[string]*inputFile{}}
 	s.arguments = []string{b.crashcutPath, "submit", "--json", "--quiet", "--config", d.getConfigPath(), "--target", d.target.path, directory}
-	s.arguments = slices.Concat(s.arguments, b.submitFlags, flags)
+	s.arguments = append(s.arguments, b.submitFlags...)
 	for _, planned := range jobs {
 		name, err := planned.writeInput(directory, d.target)
 		if err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,90 +9,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/internal/job/analysis"
 )
 
 func measureNights(ctx context.Context, b *benchmark, traces []inputFile) error {
-	m, err := b.runBatch(ctx, traces, b.copyCount, nil, nil)
+	m, err := b.runBatch(ctx, traces, nil)
 	if err != nil {
 		return err
 	}
 	b.printMeasurement(m)
-	return b.checkJobs(m.jobs, true)
-}
-
-// measureDuplicates takes the number of distinct images from the shards of the shared table. That number
-// is exact only if no shard dies or evicts during the run.
-func measureDuplicates(ctx context.Context, b *benchmark, traces []inputFile) (violations error) {
-	var distinctCount float64
-	for _, setting := range []string{"on", "off"} {
-		flags := []string{"--engine=" + analysis.ExplicitEngine, fmt.Sprint("--disable-shared-table=", setting == "off")}
-		m, err := b.runBatch(ctx, traces, b.copyCount, flags, nil)
-		if err != nil {
-			return err
-		}
-		b.printMeasurement(m)
-		violations = errors.Join(violations, b.checkJobs(m.jobs, false))
-		const keys = "crashcut_table_keys_total/"
-		distinctCount = cmp.Or(distinctCount, m.getWorkerIncrease("crashcut_table_inserted_keys_total"))
-		replayCount := float64(m.sumStatistics().ReplayCount)
-		b.printLine(
-			"  table: %.0f hits, %.0f misses, %.0f unanswered, %.0f stores dropped, %.0f evicted",
-			m.getWorkerIncrease(keys+"hit"),
-			m.getWorkerIncrease(keys+"miss"),
-			m.getWorkerIncrease(keys+"unanswered"),
-			m.getWorkerIncrease(keys+"store_dropped"),
-			m.getWorkerIncrease("crashcut_table_evicted_keys_total"),
-		)
-		b.printLine("duplicates: table %s: %.0f replays of %.0f distinct images, %.2f%% duplicates", setting, replayCount,
-			distinctCount, 100*(1-distinctCount/replayCount))
-	}
-	return violations
-}
-
-// measureEfficiency runs the same batch, with new builds, on each number of workers.
-func measureEfficiency(ctx context.Context, b *benchmark, traces []inputFile, workerCounts []int) (violations error) {
-	workers, err := b.listWorkers(ctx)
-	if err != nil {
-		return err
-	}
-	if len(workerCounts) == 0 || slices.Min(workerCounts) < 1 || slices.Max(workerCounts) > len(workers) {
-		return fmt.Errorf("--workers is %v, expected numbers from 1 to %d", workerCounts, len(workers))
-	}
-	var firstThroughput, firstBusyThroughput float64
-	for _, workerCount := range workerCounts {
-		var m *measurement
-		err := b.setDraining(ctx, workers[workerCount:], true)
-		if err == nil {
-			m, err = b.runBatch(ctx, traces, b.copyCount, nil, nil)
-		}
-		if err = errors.Join(err, b.setDraining(context.WithoutCancel(ctx), workers[workerCount:], false)); err != nil {
-			return err
-		}
-		b.printMeasurement(m)
-		violations = errors.Join(violations, b.checkJobs(m.jobs, true))
-		jobsPerSlot := float64(len(m.jobs)) / float64(m.slotCount)
-		throughput, busyThroughput := jobsPerSlot/m.wallSeconds, jobsPerSlot/m.getReportTime(99)
-		firstThroughput, firstBusyThroughput = cmp.Or(firstThroughput, throughput), cmp.Or(firstBusyThroughput, busyThroughput)
-		b.printLine(
-			"efficiency: %d workers against %d: %.0f%% to the last report (%.3f jobs per slot-second), %.0f%% to 99%% of the reports (%.3f)",
-			m.workerCount, workerCounts[0], 100*throughput/firstThroughput, throughput, 100*busyThroughput/firstBusyThroughput,
-			busyThroughput)
-	}
-	return violations
-}
-
-func (b *benchmark) setDraining(ctx context.Context, workers []api.Worker, isDraining bool) error {
-	var group errgroup.Group
-	group.SetLimit(maximumScrapeCount)
-	for _, worker := range workers {
-		group.Go(func() error {
-			return b.operator.DrainWorker(ctx, api.DrainRequest{WorkerName: worker.Name, IsDraining: isDraining})
-		})
-	}
-	return group.Wait()
+	return b.checkJobs(m.jobs)
 }
 
 const (
@@ -112,7 +36,7 @@ func measureLatency(ctx context.Context, b *benchmark, traces []inputFile, inter
 		return fmt.Errorf("no trace has %d to %d calls", minimumSmallCallCount, maximumSmallCallCount)
 	}
 	var smallJobs []finishedJob
-	m, err := b.runBatch(ctx, traces, b.copyCount, nil, func(running context.Context) (err error) {
+	m, err := b.runBatch(ctx, traces, func(running context.Context) (err error) {
 		smallJobs, err = b.runSmallJobs(ctx, running, smallTraces, interval)
 		return err
 	})
@@ -155,7 +79,7 @@ func measureLatency(ctx context.Context, b *benchmark, traces []inputFile, inter
 	)
 	b.printLine("  beyond a job's own core-seconds: median %.2f s, 99th percentile %.2f s", getPercentile(overheads, 50),
 		getPercentile(overheads, 99))
-	return b.checkJobs(slices.Concat(m.jobs, smallJobs), true)
+	return b.checkJobs(slices.Concat(m.jobs, smallJobs))
 }
 
 // runSmallJobs starts one job per interval, without waiting for earlier ones, until running ends or
@@ -174,7 +98,7 @@ func (b *benchmark) runSmallJobs(
 	for index := 0; index < len(traces)*len(developers) && running.Err() == nil; index++ {
 		source, owner := &traces[index%len(traces)], (index%len(traces)+index/len(traces))%len(developers)
 		group.Go(func() error {
-			prepared, err := b.prepareSubmission(developers[owner], []plannedJob{{source: source}}, nil)
+			prepared, err := b.prepareSubmission(developers[owner], []plannedJob{{source: source}})
 			if err != nil {
 				return err
 			}

@@ -75,14 +75,6 @@ results of an earlier one, but the caches are cold only in the first run on a cl
 		return command
 	}
 	addCommand("nights DIR...", "Time all traces at once, from the first upload to the last report", measureNights)
-	addCommand("duplicates DIR...", "Count the explicit engine's duplicate replays with the shared table on and off", measureDuplicates)
-
-	var workerCounts []int
-	efficiency := addCommand("efficiency DIR...", "Time the same batch on several numbers of workers",
-		func(ctx context.Context, b *benchmark, traces []inputFile) error {
-			return measureEfficiency(ctx, b, traces, workerCounts)
-		})
-	efficiency.Flags().IntSliceVar(&workerCounts, "workers", []int{32, 500}, "cluster sizes; the other workers are drained")
 
 	var interval time.Duration
 	latency := addCommand("latency DIR...", "Time other developers' jobs of about 150 calls while the nights run",

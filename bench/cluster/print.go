@@ -24,7 +24,6 @@ func (m *measurement) sumStatistics() (sum report.Statistics) {
 		statistics := finished.report.Statistics
 		sum.CPUSeconds += statistics.CPUSeconds
 		sum.UnitCount += statistics.UnitCount
-		sum.ReplayCount += statistics.ReplayCount
 	}
 	return sum
 }

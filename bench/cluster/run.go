@@ -94,12 +94,10 @@ type measurement struct {
 	workersBefore, workersAfter map[string]sample
 }
 
-// runBatch submits copyCount copies of the traces and waits for all reports. If alongside is not nil, it
+// runBatch submits b.copyCount copies of the traces and waits for all reports. If alongside is not nil, it
 // runs concurrently, with a context that ends with the batch.
-func (b *benchmark) runBatch(
-	ctx context.Context, traces []inputFile, copyCount int, flags []string, alongside func(context.Context) error,
-) (*measurement, error) {
-	plan, err := planBatch(traces, b.developerCount, copyCount)
+func (b *benchmark) runBatch(ctx context.Context, traces []inputFile, alongside func(context.Context) error) (*measurement, error) {
+	plan, err := planBatch(traces, b.developerCount, b.copyCount)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +116,7 @@ func (b *benchmark) runBatch(
 		preparations.Go(func() error {
 			owner, err := b.createDeveloper(index)
 			if err == nil {
-				submissions[index], err = b.prepareSubmission(owner, jobs, flags)
+				submissions[index], err = b.prepareSubmission(owner, jobs)
 			}
 			return err
 		})

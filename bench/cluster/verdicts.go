@@ -19,8 +19,8 @@ func hashResult(jobReport report.Report) digest.Hash {
 }
 
 // checkJobs requires that every job is complete, and has the states and findings of its reference and of all other
-// jobs of its input. It also compares the verdicts with the manifests if usesManifest is set.
-func (b *benchmark) checkJobs(jobs []finishedJob, usesManifest bool) error {
+// jobs of its input. It also compares the verdicts with the manifests.
+func (b *benchmark) checkJobs(jobs []finishedJob) error {
 	var manifest night.Manifest
 	var reports []report.Report
 	var violations []string
@@ -35,7 +35,7 @@ func (b *benchmark) checkJobs(jobs []finishedJob, usesManifest bool) error {
 		}
 		if jobReport.Status != report.Complete {
 			violations = append(violations, fmt.Sprintf("%s: status is %s: %s", jobReport.Name, jobReport.Status, jobReport.Error))
-		} else if usesManifest && finished.source.workload != nil {
+		} else if finished.source.workload != nil {
 			workload := *finished.source.workload
 			jobReport.Name = fmt.Sprintf("%s (job %d)", jobReport.Name, index) // Several developers may submit one input.
 			workload.Name = jobReport.Name

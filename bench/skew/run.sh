@@ -1,14 +1,12 @@
 #!/usr/bin/env bash
 # Judges every state of skewed.star, in which one subtree has 128 times the states of each of the 31 others, with
-# the explicit engine. BIN_DIRECTORY holds crashcut, stripefs and, for the cluster modes, bench/cluster.
+# the explicit engine. BIN_DIRECTORY holds crashcut and stripefs.
 #
 #   run.sh BIN_DIRECTORY weights   print the states and the work of the heavy subtree and of a light one
 #   run.sh BIN_DIRECTORY check     print the time of `crashcut check` against its work divided by the cores
-#   run.sh BIN_DIRECTORY cluster   the same on a new local cluster with one worker per core
-#   run.sh BIN_DIRECTORY pinned    the same with each worker pinned to its own core, like a one-core machine
 set -euo pipefail
-if [[ $# != 2 || ! $2 =~ ^(weights|check|cluster|pinned)$ ]]; then
-	sed -n '2,8p' "$0" >&2
+if [[ $# != 2 || ! $2 =~ ^(weights|check)$ ]]; then
+	sed -n '2,6p' "$0" >&2
 	exit 2
 fi
 workload=$(dirname "$(realpath "$0")")/skewed.star
@@ -40,24 +38,5 @@ check)
 	echo "$work $start_time $EPOCHREALTIME $(nproc)" | awk '{
 		printf "%d states, %.0f core-seconds, %.1f s\n", $1, $2, $4 - $3
 		printf "skew: check took %.2f times its work divided by %d cores\n", ($4 - $3) * $5 / $2, $5 }'
-	;;
-*)
-	data=$directory/cluster
-	crashcut cluster up --workers "$(nproc)" --data-directory "$data" >/dev/null &
-	cluster_pid=$!
-	trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
-	until [ -e "$data/client.json" ]; do
-		kill -0 "$cluster_pid"
-		sleep 0.1
-	done
-	if [[ $2 == pinned ]]; then
-		core=0
-		for pid_file in "$data"/pids/worker*; do
-			taskset --all-tasks --cpu-list --pid $((core++)) "$(<"$pid_file")" >/dev/null
-		done
-	fi
-	sleep 3 # The workers download the list of the shared table's shards.
-	cluster --config "$data/client.json" --authority "$data/credentials/authority.json" --target "$(command -v stripefs)" \
-		skew "$directory/skewed.trace" "${engine_flags[@]}"
 	;;
 esac
