@@ -8,11 +8,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// The values of record.Variable.Kind. The chunk of stripe n has the kind firstChunkVariable + n.
+// The values of instrument.Variable.Kind. The chunk of stripe n has the kind firstChunkVariable + n.
 const (
 	entryVariable = iota
 	listingVariable
@@ -23,33 +23,33 @@ const (
 
 // footprintBuilder collects the accesses of one request.
 type footprintBuilder struct {
-	record.Footprint
+	instrument.Footprint
 	// isRefused turns every access into a read.
 	isRefused bool
 }
 
-func (b *footprintBuilder) addRange(mode record.AccessMode, variable record.Variable, start, end int64) {
+func (b *footprintBuilder) addRange(mode instrument.AccessMode, variable instrument.Variable, start, end int64) {
 	if b.isRefused {
-		mode = record.ReadAccess
+		mode = instrument.ReadAccess
 	}
-	if mode != record.ReadAccess && variable.Kind != existenceVariable {
+	if mode != instrument.ReadAccess && variable.Kind != existenceVariable {
 		b.ChangedIDs = append(b.ChangedIDs, variable.ObjectID)
 	}
 	if variable.ObjectID != 0 {
-		b.Accesses = append(b.Accesses, record.Access{Variable: variable, Mode: mode, Start: start, End: end})
+		b.Accesses = append(b.Accesses, instrument.Access{Variable: variable, Mode: mode, Start: start, End: end})
 	}
 }
 
-func (b *footprintBuilder) addAccess(mode record.AccessMode, variable record.Variable) {
+func (b *footprintBuilder) addAccess(mode instrument.AccessMode, variable instrument.Variable) {
 	b.addRange(mode, variable, 0, math.MaxInt64)
 }
 
-func (id ID) getVariable(kind int) record.Variable {
-	return record.Variable{ObjectID: uint64(id), Kind: kind, IsContent: kind >= sizeVariable}
+func (id ID) getVariable(kind int) instrument.Variable {
+	return instrument.Variable{ObjectID: uint64(id), Kind: kind, IsContent: kind >= sizeVariable}
 }
 
-func (id ID) getEntryVariable(name string) record.Variable {
-	return record.Variable{ObjectID: uint64(id), Kind: entryVariable, Name: name}
+func (id ID) getEntryVariable(name string) instrument.Variable {
+	return instrument.Variable{ObjectID: uint64(id), Kind: entryVariable, Name: name}
 }
 
 // setEntry adds a name for an object, which replaces the object replaced unless that is 0.
@@ -68,22 +68,22 @@ func (b *footprintBuilder) removeEntry(directory ID, name string, removed ID) {
 
 // changeEntry adds the change of a name, which removes the object removed unless that is 0.
 func (b *footprintBuilder) changeEntry(directory ID, name string, removed ID) {
-	b.addAccess(record.ReadAccess, directory.getVariable(existenceVariable))
-	b.addAccess(record.WriteAccess, directory.getEntryVariable(name))
+	b.addAccess(instrument.ReadAccess, directory.getVariable(existenceVariable))
+	b.addAccess(instrument.WriteAccess, directory.getEntryVariable(name))
 	if !b.isRefused {
-		b.addAccess(record.UpdateAccess, directory.getVariable(listingVariable))
-		b.addAccess(record.WriteAccess, removed.getVariable(existenceVariable))
+		b.addAccess(instrument.UpdateAccess, directory.getVariable(listingVariable))
+		b.addAccess(instrument.WriteAccess, removed.getVariable(existenceVariable))
 	}
 }
 
 // DescribeRequest implements record.Job.DescribeRequest. A sync changes nothing that clients can observe, so it
 // commutes with writes. So does the deletion of a removed file, whose readers get ESTALE.
-func DescribeRequest(message wire.Request, reply []byte) record.Footprint {
+func DescribeRequest(message wire.Request, reply []byte) instrument.Footprint {
 	var in request
 	var out response
 	var b footprintBuilder
 	if wire.DecodeInPlace(message.Message, &in) != nil || wire.DecodeInPlace(reply, &out) != nil {
-		b.addAccess(record.WriteAccess, RootID.getVariable(existenceVariable))
+		b.addAccess(instrument.WriteAccess, RootID.getVariable(existenceVariable))
 		return b.Footprint
 	}
 	if out.Errno != uint32(syscall.EXDEV) { // The client then repeats the rename under locks.
@@ -94,7 +94,7 @@ func DescribeRequest(message wire.Request, reply []byte) record.Footprint {
 	return b.Footprint
 }
 
-func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.Variable) {
+func (b *footprintBuilder) addRequest(in *request, out *response, chunk instrument.Variable) {
 	existence, size := in.ID.getVariable(existenceVariable), in.ID.getVariable(sizeVariable)
 	if (in.Operation == opLockEntry || in.Operation == opLockMoves || in.Operation == opBeginTruncate) && !b.isRefused {
 		b.LockCount = 1
@@ -105,22 +105,22 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 	case opLockMoves, opSyncAncestor, opWriteIntent, opRemoveInode:
 	case opSyncChunk, opRemoveChunk, opSyncServer, opSyncRange:
 	case opSyncDirectory, opSyncInode:
-		if b.addAccess(record.ReadAccess, existence); !b.isRefused {
+		if b.addAccess(instrument.ReadAccess, existence); !b.isRefused {
 			b.SyncedID = uint64(in.ID)
 		}
 	case opLookup, opLockEntry:
-		b.addAccess(record.ReadAccess, existence)
-		b.addAccess(record.ReadAccess, in.ID.getEntryVariable(in.Name))
+		b.addAccess(instrument.ReadAccess, existence)
+		b.addAccess(instrument.ReadAccess, in.ID.getEntryVariable(in.Name))
 	case opList:
-		b.addAccess(record.ReadAccess, existence)
-		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
-		b.Listing = &record.Listing{Names: in.ID.getVariable(listingVariable), Entry: in.ID.getEntryVariable("")}
+		b.addAccess(instrument.ReadAccess, existence)
+		b.addAccess(instrument.ReadAccess, in.ID.getVariable(listingVariable))
+		b.Listing = &instrument.Listing{Names: in.ID.getVariable(listingVariable), Entry: in.ID.getEntryVariable("")}
 	case opCreateEntry:
 		if b.setEntry(in.ID, in.Name, 0); out.Created {
 			b.CreatedID, b.CreatedEntry = uint64(out.Entry.ID), in.ID.getEntryVariable(in.Name)
 		}
 		if out.Errno == 0 && in.Entry.Kind == disk.Directory {
-			b.Postcondition = &record.Postcondition{Variable: in.ID.getEntryVariable(in.Name)}
+			b.Postcondition = &instrument.Postcondition{Variable: in.ID.getEntryVariable(in.Name)}
 		}
 	case opRetireIntent:
 		b.removeEntry(in.ID, in.Name, 0)
@@ -132,45 +132,45 @@ func (b *footprintBuilder) addRequest(in *request, out *response, chunk record.V
 		b.removeEntry(in.ID, in.Name, 0)
 		b.setEntry(in.NewID, in.NewName, out.Replaced.ID)
 	case opRemoveDirectory:
-		b.addAccess(record.ReadAccess, in.ID.getVariable(listingVariable))
-		b.addAccess(record.WriteAccess, existence)
+		b.addAccess(instrument.ReadAccess, in.ID.getVariable(listingVariable))
+		b.addAccess(instrument.WriteAccess, existence)
 	case opInvalidateInode:
-		b.addAccess(record.WriteAccess, existence)
+		b.addAccess(instrument.WriteAccess, existence)
 	case opGetSize: // The client sees no extension to a smaller size, and ignores those up to in.Offset.
-		b.addAccess(record.ReadAccess, existence)
-		b.addRange(record.ReadAccess, size, max(out.Size, in.Offset), math.MaxInt64)
+		b.addAccess(instrument.ReadAccess, existence)
+		b.addRange(instrument.ReadAccess, size, max(out.Size, in.Offset), math.MaxInt64)
 	case opExtendSize:
-		b.addAccess(record.ReadAccess, existence)
-		mode := record.UpdateAccess
+		b.addAccess(instrument.ReadAccess, existence)
+		mode := instrument.UpdateAccess
 		if in.Offset == out.Size { // It changes nothing while it follows the extension to that size.
-			mode = record.ReadAccess
+			mode = instrument.ReadAccess
 		} else if in.Offset > out.Size { // It turns an equal extension into such a read, so the two do not commute.
-			mode = record.WriteAccess
+			mode = instrument.WriteAccess
 		}
 		b.addRange(mode, size, in.Offset, in.Offset+1)
 		b.setPostcondition(size, in)
 	case opBeginTruncate:
-		b.addAccess(record.ReadAccess, existence)
-		b.addAccess(record.WriteAccess, size)
+		b.addAccess(instrument.ReadAccess, existence)
+		b.addAccess(instrument.WriteAccess, size)
 		b.IsVolatile = in.Offset == out.Size
 	case opReadChunk:
-		b.addRange(record.ReadAccess, chunk, in.Offset, in.Offset+in.Length)
+		b.addRange(instrument.ReadAccess, chunk, in.Offset, in.Offset+in.Length)
 	case opWriteChunk:
-		b.addRange(record.WriteAccess, chunk, in.Offset, in.Offset+in.Length)
+		b.addRange(instrument.WriteAccess, chunk, in.Offset, in.Offset+in.Length)
 		b.setPostcondition(chunk, in)
 	case opTrimChunk:
-		b.addAccess(record.WriteAccess, chunk)
+		b.addAccess(instrument.WriteAccess, chunk)
 		b.IsVolatile = !out.Created
 	default: // An operation without a case conflicts with every request on its object.
-		b.addAccess(record.WriteAccess, existence)
-		b.addAccess(record.WriteAccess, chunk)
+		b.addAccess(instrument.WriteAccess, existence)
+		b.addAccess(instrument.WriteAccess, chunk)
 	}
 }
 
 // setPostcondition declares that the offset and the data of in determine its effect on variable.
-func (b *footprintBuilder) setPostcondition(variable record.Variable, in *request) {
+func (b *footprintBuilder) setPostcondition(variable instrument.Variable, in *request) {
 	if !b.isRefused {
-		b.Postcondition = &record.Postcondition{Variable: variable, Value: uint64(in.Offset)}
+		b.Postcondition = &instrument.Postcondition{Variable: variable, Value: uint64(in.Offset)}
 		for _, unit := range in.Units {
 			b.Postcondition.Value = xxh3.HashSeed(unit, b.Postcondition.Value)
 		}
@@ -179,5 +179,5 @@ func (b *footprintBuilder) setPostcondition(variable record.Variable, in *reques
 
 // AppendState appends all that determines the results of later calls on f, for record.DeclareState.
 func (f *File) AppendState(state []byte) []byte {
-	return fmt.Appendln(state, f.path, record.GetCanonicalID(f.session.rank, uint64(f.entry.ID)), f.isClosed)
+	return fmt.Appendln(state, f.path, instrument.GetCanonicalID(f.session.rank, uint64(f.entry.ID)), f.isClosed)
 }

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -34,11 +33,24 @@ func recoverLocally(server int, local disk.Disk) error {
 	if len(phases) == 0 || err != nil {
 		return err
 	}
-	empty, err := record.NewEmptyDisks([]record.Server{{Name: "other", Model: DefaultModel, SectorSize: StripeAlignment}})
-	if err != nil {
-		return err
-	}
-	disks := slices.Repeat([]disk.Disk{disk.Unreadable{Disk: empty[0], Err: syscall.EREMOTE}}, ServerCount)
+	disks := slices.Repeat([]disk.Disk{disk.Unreadable{Disk: discardingDisk{}, Err: syscall.EREMOTE}}, ServerCount)
 	disks[server] = local
 	return runSteps(local.Syncfs, func() error { return task.Program{Recovery: phases}.Recover(disks) })
 }
+
+// discardingDisk ignores all changes. It has no reads.
+type discardingDisk struct{ disk.Disk }
+
+func (discardingDisk) Create(string) error                 { return nil }
+func (discardingDisk) Mkdir(string) error                  { return nil }
+func (discardingDisk) Link(_, _ string) error              { return nil }
+func (discardingDisk) Unlink(string) error                 { return nil }
+func (discardingDisk) Rmdir(string) error                  { return nil }
+func (discardingDisk) Rename(_, _ string) error            { return nil }
+func (discardingDisk) WriteAt(string, []byte, int64) error { return nil }
+func (discardingDisk) Truncate(string, int64) error        { return nil }
+func (discardingDisk) Trim(string, int64) error            { return nil }
+func (discardingDisk) SetAttribute(_, _, _ string) error   { return nil }
+func (discardingDisk) Fsync(string) error                  { return nil }
+func (discardingDisk) Fdatasync(string) error              { return nil }
+func (discardingDisk) Syncfs() error                       { return nil }

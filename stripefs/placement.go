@@ -4,12 +4,12 @@ import (
 	"path"
 
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // GetPlacement tells the recorder how directories and files are spread over the servers.
-func GetPlacement() record.Placement {
-	return record.Placement{
+func GetPlacement() instrument.Placement {
+	return instrument.Placement{
 		ServerCount: MetadataServerCount, GetServer: func(id uint64) int { return ID(id).GetServer() },
 		HasLocalChanges: true, DiscardsUnsyncedData: true,
 		StorageCount: StorageServerCount, GetFirstStorage: func(id uint64) int { return ID(id).getFirstStorage() },
@@ -33,7 +33,7 @@ func (id ID) applyPlacement(placement ID) ID {
 
 // makePlacedDirectory makes a directory on the server that the recorded execution selects, if it selects one.
 func (s *Session) makePlacedDirectory(name string) (Change, error) {
-	if server, isPlaced := record.GetPlacement(s.rank, path.Clean(name)); isPlaced {
+	if server, isPlaced := instrument.GetPlacement(s.rank, path.Clean(name)); isPlaced {
 		return s.client.MkdirOnServer(name, server)
 	}
 	return s.client.Mkdir(name)
@@ -41,7 +41,7 @@ func (s *Session) makePlacedDirectory(name string) (Change, error) {
 
 // createPlacedFile is Create for a file that starts on the storage server that the recorded execution selects, if it selects one.
 func (s *Session) createPlacedFile(name string, layout Layout) (Change, error) {
-	if server, isPlaced := record.GetFilePlacement(s.rank, path.Clean(name)); isPlaced {
+	if server, isPlaced := instrument.GetFilePlacement(s.rank, path.Clean(name)); isPlaced {
 		s.client.placement = RootID + ID(server)*idsPerSequenceNumber
 		defer func() { s.client.placement = 0 }()
 	}

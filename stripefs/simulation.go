@@ -5,7 +5,7 @@ import (
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
-	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // simulation replaces the servers of a Session by a fsview.Simulator.
@@ -16,7 +16,7 @@ type simulation struct {
 }
 
 // NewSimulatedSession returns a session whose calls go to simulate. Any that it cannot serve sends its requests through rank.
-func NewSimulatedSession(rank record.Rank, simulate fsview.Simulator) *Session {
+func NewSimulatedSession(rank instrument.Rank, simulate fsview.Simulator) *Session {
 	s := NewSession(rank)
 	s.client.simulation = &simulation{simulate: simulate}
 	return s
@@ -31,7 +31,7 @@ func (s *simulation) servesCall(name string) bool {
 	return s != nil && slices.Contains(simulatedCallNames, name)
 }
 
-func (s *simulation) performCall(details *record.Call) error {
+func (s *simulation) performCall(details *instrument.Call) error {
 	return wrapPathError(details.Name, details.Path, s.simulate(fsview.SimulatedCall{
 		Name: details.Name, Path: details.Path, NewPath: details.NewPath, Handle: int(details.FileID),
 		Offset: details.Offset, Data: string(details.Data),

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lakemoor.example/crashcut/internal/recorder/remote"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -205,7 +206,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 	}
 	runtime.MemProfileRate = 0
 	server, err := startTracedServer(served, convertServerStarter(start))
-	for socket := newStepSocket(inheritedDescriptor); err == nil; {
+	for socket := newStepSocket(remote.InheritedDescriptor); err == nil; {
 		message, processor, receiveErr := socket.receiveFrame()
 		if errors.Is(receiveErr, io.EOF) {
 			return nil

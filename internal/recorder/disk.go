@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -67,7 +68,7 @@ func findDiskCallSite() (site Site) {
 		clear(callers)
 		runtime.Callers(skip, callers)
 		for _, address := range callers {
-			if site = getSite(address); !isDiskWrapper(site.Function) {
+			if site = callsite.Resolve(address); !isDiskWrapper(site.Function) {
 				return site
 			}
 		}

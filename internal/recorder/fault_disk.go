@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -66,7 +67,7 @@ func (r *recorder) dropPages(sync *faults.DiskCall, site Site) (events []diskEve
 // findDiskCaller returns the innermost line on the stack that is neither in this package nor in a wrapper of a disk.
 func findDiskCaller() Site {
 	for skip := 1; ; skip++ {
-		if site := GetCallerSite(skip); !isDiskWrapper(site.Function) && path.Dir(site.File) != "internal/recorder" {
+		if site := callsite.GetCaller(skip); !isDiskWrapper(site.Function) && path.Dir(site.File) != "internal/recorder" {
 			return site
 		}
 	}

@@ -4,19 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"lakemoor.example/crashcut/internal/recorder/faults"
+	"lakemoor.example/crashcut/internal/recorder/remote"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
-)
-
-var (
-	// errKilled unwinds a killed rank: as an error until it has ended its open calls, and then as a panic.
-	errKilled = errors.New("the rank has been killed")
-	// errRankEnded is the result of a collective call that a rank will never make, because of a fault.
-	errRankEnded = fmt.Errorf("another rank has ended: %w", syscall.ECONNABORTED)
 )
 
 // rankFaultState is the part of a tracedRank that only executions with faults use.
@@ -46,15 +39,15 @@ func (t *tracedRank) runFunction(function func(Rank) error) (err error) {
 	return function(t)
 }
 
-// unwindIfKilled returns errKilled if the rank is killed. Only EndCall has the arguments of its open calls.
+// unwindIfKilled returns remote.ErrKilled if the rank is killed. Only EndCall has the arguments of its open calls.
 func (t *tracedRank) unwindIfKilled() error {
 	if !t.isKilled {
 		return nil
 	}
 	if t.waitCount++; len(t.openCalls) == 0 || t.waitCount > callExchangeLimit {
-		panic(errKilled)
+		panic(remote.ErrKilled)
 	}
-	return errKilled
+	return remote.ErrKilled
 }
 
 // endOpenCalls makes the calls fail that the rank has not ended itself.
@@ -180,7 +173,7 @@ func (r *recorder) abortGather() {
 	for _, rank := range r.gather.arrivals {
 		r.clock.scheduleDelivery(0, rank.resumeExecution)
 	}
-	r.gather.err, r.gather = errRankEnded, nil
+	r.gather.err, r.gather = remote.ErrRankEnded, nil
 }
 
 // isGatherBroken reports whether a fault keeps a collective call with the given name from completing.

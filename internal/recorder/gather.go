@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/recorder/remote"
 )
 
 // gather is a collective call in progress. Each rank sends a message to rank 0, which answers all
@@ -28,7 +30,7 @@ func (t *tracedRank) AllGather(name string, value []byte) ([][]byte, error) {
 	}
 	if r.isGatherBroken(name) {
 		r.abortGather()
-		return nil, errRankEnded
+		return nil, remote.ErrRankEnded
 	}
 	if r.gather == nil {
 		r.gather = &gather{name: name, firstRank: t, values: make([][]byte, len(r.ranks)), messages: make([]int32, len(r.ranks))}

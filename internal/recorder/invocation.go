@@ -16,6 +16,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/recorder/remote"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -32,7 +33,7 @@ func readDeclaration() (declaration *invocation.Declaration, err error) {
 // It returns nil in that sandbox, and in a process that is not recorded.
 func EnterSandbox() error {
 	declaration, err := readDeclaration()
-	if err != nil || declaration == nil || os.Getenv(rankVariable) == "" {
+	if err != nil || declaration == nil || os.Getenv(remote.RankVariable) == "" {
 		return err
 	}
 	programPath, err := os.Executable()
@@ -59,9 +60,9 @@ func EnterSandbox() error {
 // runConfinedRank also returns an error if the rank looks for a file of the user that its sandbox hides.
 func runConfinedRank(launcher sandbox.Launcher, programPath string, environment []string) error {
 	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
-	command.Env = slices.Concat(command.Env, environment, []string{rankVariable + "=" + os.Getenv(rankVariable)})
+	command.Env = slices.Concat(command.Env, environment, []string{remote.RankVariable + "=" + os.Getenv(remote.RankVariable)})
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.ExtraFiles = []*os.File{os.NewFile(inheritedDescriptor, "launcher")}
+	command.ExtraFiles = []*os.File{os.NewFile(remote.InheritedDescriptor, "launcher")}
 	if err := validateEnvironment(programPath, command.Env); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, environment 
 // validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program
 // but not in the recorder, which links the same runtime and SDK. Reading a variable makes no system call.
 func validateEnvironment(programPath string, declared []string) error {
-	peer, err := unix.GetsockoptUcred(inheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	peer, err := unix.GetsockoptUcred(remote.InheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
 		return err
 	}

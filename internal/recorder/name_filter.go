@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // The values of Variable.Kind for the names in a directory that satisfy the filter whose source is Variable.Name: their
@@ -39,21 +40,21 @@ func FilterListing(rank Rank, source string) {
 	case s.controller == nil || s.lastFootprint.Listing == nil:
 	case s.hasFilter(source):
 		listing := s.lastFootprint.Listing
-		s.replaceRead(listing.Names, schedule.Access{Location: s.names.getLocation(listing.getNames(source)), End: 1})
+		s.replaceRead(listing.Names, schedule.Access{Location: s.names.getLocation(getListedNames(listing, source)), End: 1})
 	default:
 		s.controller.RequestFilter(source)
 	}
 }
 
-func (l *Listing) getNames(filterSource string) Variable {
+func getListedNames(l *instrument.Listing, filterSource string) instrument.Variable {
 	if filterSource == "" {
 		return l.Names
 	}
-	return Variable{ObjectID: l.Entry.ObjectID, Kind: filteredNames, Name: filterSource}
+	return instrument.Variable{ObjectID: l.Entry.ObjectID, Kind: filteredNames, Name: filterSource}
 }
 
 // addFilteredChanges adds the entries of footprint to the variables of each filter.
-func (s *stepper) addFilteredChanges(footprint Footprint) {
+func (s *stepper) addFilteredChanges(footprint instrument.Footprint) {
 	for _, filter := range s.filters {
 		for _, entry := range footprint.AddedEntries {
 			s.addFilteredChange(filter, additionCounter, entry, footprint.RemovedEntries)
@@ -65,21 +66,21 @@ func (s *stepper) addFilteredChanges(footprint Footprint) {
 }
 
 // addFilteredChange increments the counter of that kind, unless one of opposites cancels entry, as in a rename.
-func (s *stepper) addFilteredChange(filter nameFilter, kind int, entry Variable, opposites []Variable) {
-	addAccess := func(kind int, mode AccessMode) {
-		location := s.names.getLocation(Variable{ObjectID: entry.ObjectID, Kind: kind, Name: filter.source})
+func (s *stepper) addFilteredChange(filter nameFilter, kind int, entry instrument.Variable, opposites []instrument.Variable) {
+	addAccess := func(kind int, mode schedule.Mode) {
+		location := s.names.getLocation(instrument.Variable{ObjectID: entry.ObjectID, Kind: kind, Name: filter.source})
 		s.openStep.Accesses = append(s.openStep.Accesses, schedule.Access{Location: location, Mode: mode, End: math.MaxInt64})
 	}
-	cancelsEntry := func(other Variable) bool {
+	cancelsEntry := func(other instrument.Variable) bool {
 		isMatch, _ := filter.isMatch(other.Name)
 		return isMatch && other.ObjectID == entry.ObjectID
 	}
 	isMatch, err := filter.isMatch(entry.Name)
 	if isMatch || err != nil {
-		addAccess(filteredNames, UpdateAccess)
+		addAccess(filteredNames, schedule.Update)
 	}
 	if err != nil { // A rank that lists this name fails, whatever the count.
-		addAccess(kind, WriteAccess)
+		addAccess(kind, schedule.Write)
 	} else if isMatch && !slices.ContainsFunc(opposites, cancelsEntry) {
 		addAccess(kind, schedule.Increment)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // The interpreter of a program uses this file to tell a ClassRecorder how little of a result the program observes.
@@ -47,13 +48,13 @@ func ObserveListing(rank Rank, observer ListingObserver) {
 		return
 	}
 	var reads []schedule.Access
-	addRead := func(variable Variable, start, end int64) {
+	addRead := func(variable instrument.Variable, start, end int64) {
 		reads = append(reads, schedule.Access{Location: s.names.getLocation(variable), Start: start, End: end})
 	}
 	if usesCount, _ := observer.GetUses(); usesCount && s.controller.GetTask().IsExact {
 		return
 	} else if usesCount {
-		counters := [2]Variable{
+		counters := [2]instrument.Variable{
 			{ObjectID: listing.Entry.ObjectID, Kind: additionCounter, Name: observer.Filter},
 			{ObjectID: listing.Entry.ObjectID, Kind: removalCounter, Name: observer.Filter},
 		}
@@ -69,13 +70,13 @@ func ObserveListing(rank Rank, observer ListingObserver) {
 	}
 	_, names := observer.GetUses()
 	for _, name := range names {
-		addRead(Variable{ObjectID: listing.Entry.ObjectID, Kind: listing.Entry.Kind, Name: name}, 0, math.MaxInt64)
+		addRead(instrument.Variable{ObjectID: listing.Entry.ObjectID, Kind: listing.Entry.Kind, Name: name}, 0, math.MaxInt64)
 	}
-	s.replaceRead(listing.getNames(observer.Filter), reads...)
+	s.replaceRead(getListedNames(listing, observer.Filter), reads...)
 }
 
 // replaceRead replaces the read of variable in the last request.
-func (s *stepper) replaceRead(variable Variable, reads ...schedule.Access) {
+func (s *stepper) replaceRead(variable instrument.Variable, reads ...schedule.Access) {
 	s.controller.ReviseLastAccesses(func(step *schedule.Step) {
 		isReplaced := func(access schedule.Access) bool { return access.Location == s.names.getLocation(variable) }
 		step.Accesses = append(slices.DeleteFunc(step.Accesses, isReplaced), reads...)

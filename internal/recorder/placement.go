@@ -4,27 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 )
-
-// Placement describes a storage system that assigns each new directory to one of several servers.
-type Placement struct {
-	// ServerCount is 0 if executions cannot vary the assignment.
-	ServerCount int
-	// GetServer returns the server, below ServerCount, of the directory with a Call.FileID.
-	GetServer func(directoryID uint64) int
-	// StorageCount and GetFirstStorage are the same for the server on which the data of a file starts.
-	StorageCount    int
-	GetFirstStorage func(fileID uint64) int
-	// HasLocalChanges declares a guarantee that refutes failures: in every schedule and placement, a name or size changes
-	// by a disk call on the server of its directory, and data by a write on the server of its stripe, during the
-	// client's request. So a disk that orders those calls orders the changes. The storage servers follow the others, and
-	// a rename between two servers is durable when it returns.
-	HasLocalChanges bool
-	// DiscardsUnsyncedData declares that, on a disk that can expose stale data, recovery discards the data of a file
-	// beyond the length that a sync has found on its server, after it had synced the size.
-	DiscardsUnsyncedData bool
-}
 
 // CreationKey identifies a file or directory in every execution: it is the object with that Index among those created at Path.
 type CreationKey struct {
@@ -66,21 +48,11 @@ func listCreations(t *Trace, isFile bool) map[uint64]CreationKey {
 	return keys
 }
 
-// GetPlacement returns the server on which the execution of rank puts a new directory. If isPlaced is false,
-// the storage system chooses as usual.
-func GetPlacement(rank Rank, path string) (server int, isPlaced bool) {
-	return getAssignedServer(rank, path, false)
-}
+var _ instrument.RecordedRank = (*tracedRank)(nil)
 
-// GetFilePlacement is GetPlacement for the first storage server of a new file.
-func GetFilePlacement(rank Rank, path string) (server int, isPlaced bool) {
-	return getAssignedServer(rank, path, true)
-}
-
-func getAssignedServer(rank Rank, path string, isFile bool) (server int, isPlaced bool) {
-	if traced, isTraced := rank.(*tracedRank); isTraced {
-		server, isPlaced = traced.recorder.assignedServers[traced.recorder.creations.getNextKey(path, isFile)]
-	}
+// GetPlacement implements instrument.RecordedRank.
+func (t *tracedRank) GetPlacement(path string, isFile bool) (server int, isPlaced bool) {
+	server, isPlaced = t.recorder.assignedServers[t.recorder.creations.getNextKey(path, isFile)]
 	return server, isPlaced
 }
 
@@ -109,7 +81,7 @@ func listChangedDirectories(t *Trace) (directoryIDs []uint64) {
 // listAssignments returns maps from directories to servers, such that any two changed directories are on
 // different servers in t or in one of the maps. The directories of one server are numbered, and map i moves
 // those whose number has bit i to the next server.
-func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
+func listAssignments(p instrument.Placement, t *Trace) (assignments []assignment) {
 	if p.ServerCount < 2 {
 		return nil
 	}
@@ -138,7 +110,7 @@ func (p Placement) listAssignments(t *Trace) (assignments []assignment) {
 }
 
 // BuildAssignment returns the placement of t, in which the objects with the IDs in servers have moved there.
-func (p Placement) BuildAssignment(t *Trace, servers map[uint64]int) Assignment {
+func BuildAssignment(p instrument.Placement, t *Trace, servers map[uint64]int) Assignment {
 	built := Assignment{}
 	for isFile, getServer := range map[bool]func(uint64) int{false: p.GetServer, true: p.GetFirstStorage} {
 		for id, key := range listCreations(t, isFile) {
@@ -153,7 +125,7 @@ func (p Placement) BuildAssignment(t *Trace, servers map[uint64]int) Assignment 
 }
 
 // joinDirectories returns the placement in which all directories of t are on the server of the root.
-func (p Placement) joinDirectories(t *Trace) Assignment {
+func joinDirectories(p instrument.Placement, t *Trace) Assignment {
 	joined, keys := Assignment{}, listCreations(t, false)
 	if first := slices.IndexFunc(t.Calls, func(call Call) bool { return call.Name == "mkdir" }); first >= 0 && p.GetServer != nil {
 		for _, key := range keys {
@@ -164,7 +136,7 @@ func (p Placement) joinDirectories(t *Trace) Assignment {
 }
 
 // GetPlacement returns that of the job.
-func (c *ClassRecorder) GetPlacement() Placement { return c.job.Placement }
+func (c *ClassRecorder) GetPlacement() instrument.Placement { return c.job.Placement }
 
 // tripleDirectoryLimit is the number of directories up to which all get parity masks. They need 10.
 const tripleDirectoryLimit = 15

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -52,7 +53,7 @@ func TestUnrecordedChangesAreDetected(t *testing.T) {
 
 func TestFailedCallsAreLeftOut(t *testing.T) {
 	recorded, err := Record(t.Context(), startFileServer(t), Job{RankCount: 1, Run: func(rank Rank) error {
-		rank.BeginCall("outer", GetCallerSite(0))
+		rank.BeginCall("outer", callsite.GetCaller(0))
 		rank.BeginCall("failed", Site{})
 		err := createFile(rank, "/file")
 		rank.BeginCall("inner", Site{})

@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -43,9 +44,9 @@ type Job struct {
 	// IdleDuration, unless 0, is the virtual time for which RecordExecutions runs periodic tasks after the last call.
 	IdleDuration time.Duration
 	// Placement lets RecordExecutions place directories and files. The client must then call GetPlacement and GetFilePlacement.
-	Placement Placement
+	Placement instrument.Placement
 	// DescribeRequest returns the footprint of a request of a rank, which has no Pieces. NewClassRecorder requires it.
-	DescribeRequest func(request wire.Request, response []byte) Footprint
+	DescribeRequest func(request wire.Request, response []byte) instrument.Footprint
 	// RestartPlacement applies to RecordRestart.
 	RestartPlacement RestartPlacement
 	// Faults, a value of --faults, makes RecordExecutions store an execution per fault. A script needs none: its jobs record them.

@@ -5,12 +5,15 @@ import (
 	"reflect"
 	"sync"
 
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // GetFunctionSite returns the first line of a Go function.
-func GetFunctionSite(function any) Site { return getSite(reflect.ValueOf(function).Pointer() + 1) }
+func GetFunctionSite(function any) Site {
+	return callsite.Resolve(reflect.ValueOf(function).Pointer() + 1)
+}
 
 // RecordRestart starts each server in this process on a disk that need not be empty, and records job.
 // The setup of the trace holds only the disk calls of the start and of job.Setup.

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
@@ -13,7 +15,7 @@ type RestartPlacement struct{ servers assignment }
 // put any two new directories on the first two servers in all four ways, and so apart from and together with each old one.
 // Any two are also together and apart from any third, if t renames across directories, or up to tripleDirectoryLimit with isExhaustive.
 // Where a server orders the data of different files, each new file also moves without any one other file.
-func (p Placement) ListRestartPlacements(t *Trace, isExhaustive bool) (placements []RestartPlacement) {
+func ListRestartPlacements(p instrument.Placement, t *Trace, isExhaustive bool) (placements []RestartPlacement) {
 	addPlacements := func(isFile bool, getRecorded func(id uint64) int, selectServer func(id uint64, bit int) int) {
 		keys, recorded := listCreations(t, isFile), assignment{}
 		indexes, count := numberCreations(t, isFile)

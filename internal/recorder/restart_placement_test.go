@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const testRootID = 2
 
-var testPlacement = Placement{ServerCount: 2, GetServer: func(id uint64) int { return int(id % 2) }}
+var testPlacement = instrument.Placement{ServerCount: 2, GetServer: func(id uint64) int { return int(id % 2) }}
 
 // newDirectoryTrace returns a trace that makes count directories in the root. Their names have no digits.
 func newDirectoryTrace(count int) *Trace {
@@ -24,7 +25,7 @@ func newDirectoryTrace(count int) *Trace {
 func TestUnusedDirectoriesOfRestartMoveTogether(t *testing.T) {
 	recorded := newDirectoryTrace(64)
 	recorded.Calls = append(recorded.Calls, Call{Name: "create", Path: "/d/file", FileID: 1000, DirectoryID: 10, Created: true})
-	placements, pairs := testPlacement.ListRestartPlacements(recorded, true), map[[2]int]bool{}
+	placements, pairs := ListRestartPlacements(testPlacement, recorded, true), map[[2]int]bool{}
 	for _, placement := range placements {
 		pairs[[2]int{placement.servers[CreationKey{Path: "/d"}], placement.servers[CreationKey{Path: "/dd"}]}] = true
 	}

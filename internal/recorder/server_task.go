@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -158,7 +159,7 @@ func (s *tracedServer) WaitUntil(condition func() bool) error {
 		return err
 	}
 	task := s.current
-	task.condition, task.site = condition, GetCallerSite(1)
+	task.condition, task.site = condition, callsite.GetCaller(1)
 	defer func() { task.condition = nil }()
 	return s.suspendTask()
 }

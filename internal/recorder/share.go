@@ -59,15 +59,12 @@ func (p payloadPool) sharePayload(data []byte, isMutable bool) []byte {
 	return data
 }
 
-// DeclareCallData passes the Data and Offset of the innermost call of rank ahead of EndCall. It is optional: it
-// lets the disk writes of the call share the memory of data, which must never change.
-func DeclareCallData(rank Rank, data []byte, offset int64) {
-	if traced, isTraced := rank.(*tracedRank); isTraced {
-		call := &traced.recorder.trace.Calls[traced.getCurrentCall()]
-		call.Data, call.Offset = traced.recorder.payloads.sharePayload(data, false), offset
-		if call.Parent == trace.None {
-			traced.recorder.declaredBytes += len(data)
-		}
+// DeclareCallData implements instrument.RecordedRank.
+func (t *tracedRank) DeclareCallData(data []byte, offset int64) {
+	call := &t.recorder.trace.Calls[t.getCurrentCall()]
+	call.Data, call.Offset = t.recorder.payloads.sharePayload(data, false), offset
+	if call.Parent == trace.None {
+		t.recorder.declaredBytes += len(data)
 	}
 }
 

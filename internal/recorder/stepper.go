@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -21,7 +22,7 @@ type stepper struct {
 	// One of controller and linearization selects the ranks, and the other is nil.
 	controller      *schedule.Controller
 	linearization   *linearization
-	describeRequest func(wire.Request, []byte) Footprint
+	describeRequest func(wire.Request, []byte) instrument.Footprint
 	names           objectNames
 	ranks           []steppedRank
 	// isReady says which ranks wait to be selected.
@@ -36,7 +37,7 @@ type stepper struct {
 	// openStep is the unfinished last element of steps, or nil.
 	openStep *schedule.Step
 	// lastFootprint is that of the last request of the last call, if it has one.
-	lastFootprint Footprint
+	lastFootprint instrument.Footprint
 	filters       []nameFilter
 	// lockCount is the number of locks that runningRank holds.
 	lockCount int
@@ -196,8 +197,8 @@ func (s *stepper) exchangeRequests(rank *tracedRank, requests []wire.Request) ([
 		footprint := s.describeRequest(request, e.responses[index])
 		e.requests[index].Message = nil
 		if s.ranks[rank.index].discardsContent {
-			footprint.Accesses = slices.DeleteFunc(footprint.Accesses, func(access Access) bool {
-				return access.IsContent && access.Mode == ReadAccess
+			footprint.Accesses = slices.DeleteFunc(footprint.Accesses, func(access instrument.Access) bool {
+				return access.IsContent && access.Mode == instrument.ReadAccess
 			})
 		}
 		if s.lastFootprint, s.openStep.IdempotenceKey = footprint, 0; len(s.openStep.Accesses) == 0 &&
@@ -218,7 +219,7 @@ func (s *stepper) beginReturn(rank *tracedRank, isSuccessful bool) (endReturn fu
 	recorded, index := &rank.recorder.trace, rank.getCurrentCall()
 	name := recorded.Calls[index].Name
 	if s.ranks[rank.index].operationID != rank.operationID {
-		s.lastFootprint = Footprint{}
+		s.lastFootprint = instrument.Footprint{}
 	}
 	// A mkdir has equally many steps whether or not it succeeds, as IgnoreWinner requires.
 	hasStep := isSuccessful && !slices.Contains([]string{"barrier", "open", "read", "mkdir"}, name)

@@ -19,7 +19,7 @@ func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount 
 			defaultLimit++
 		}
 	}
-	limit, assignments := cmp.Or(requestedCount, defaultLimit), s.job.Placement.listAssignments(first)
+	limit, assignments := cmp.Or(requestedCount, defaultLimit), listAssignments(s.job.Placement, first)
 	plans, untriedAssignments := s.listPlans(assignments), slices.Clone(assignments)
 	addNextPlan := func(isNeeded func(*Trace) bool) error {
 		next := plans[0]
@@ -85,7 +85,7 @@ func (s *executionSet) listPlans(assignments []Assignment) (plans []plan) {
 	}
 	// The requests of a rename across directories depend on the placement.
 	if len(s.profile.preemptions) > 0 && slices.ContainsFunc(first.Calls, isRenameAcrossDirectories) {
-		for _, servers := range append(slices.Clip(assignments), s.job.Placement.joinDirectories(first), nil) {
+		for _, servers := range append(slices.Clip(assignments), joinDirectories(s.job.Placement, first), nil) {
 			for _, turn := range turns {
 				isListed := func(other plan) bool {
 					return other.rankOrder == turn.rankOrder && maps.Equal(other.directoryServers, servers)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"lakemoor.example/crashcut/internal/recorder/callsite"
 )
 
 // The recorder orders only the code that it runs itself. A goroutine or a timer that a server starts
@@ -88,7 +90,7 @@ func (m *orderMonitor) checkCall(skip int) error {
 	if m.isRunning.Load() && (int64(runtime.NumGoroutine()) == m.runningGoroutineCount.Load() || isInOrderedCall()) {
 		return nil
 	}
-	site := GetCallerSite(skip + 1)
+	site := callsite.GetCaller(skip + 1)
 	err := fmt.Errorf("%s:%d: %s uses the disk outside the goroutine of a request or timer. %s", site.File, site.Line, site.Function, unorderedAdvice)
 	m.violation.CompareAndSwap(nil, &err)
 	return err
@@ -129,7 +131,7 @@ func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
 	addresses, _, _ := strings.Cut(before[strings.LastIndex(before, " @ ")+len(" @ "):], "\n")
 	for _, text := range slices.Backward(strings.Fields(addresses)) {
 		address, _ := strconv.ParseUint(text, 0, 64)
-		if site = getSite(uintptr(address)); !strings.HasPrefix(site.Function, "runtime.") && !strings.HasPrefix(site.Function, "sync.") {
+		if site = callsite.Resolve(uintptr(address)); !strings.HasPrefix(site.Function, "runtime.") && !strings.HasPrefix(site.Function, "sync.") {
 			break
 		}
 	}

@@ -26,7 +26,7 @@ var concurrencyCases = map[string]struct {
 			time.Sleep(time.Hour)
 			_ = local.Create("/late")
 		}()
-	}, `unordered_test.go:\d+: the goroutine of record\.\S+ outlives`},
+	}, `unordered_test.go:\d+: the goroutine of recorder\.\S+ outlives`},
 	"joined goroutine that writes": {func(local disk.Disk) {
 		var group sync.WaitGroup
 		group.Go(func() { _ = local.Create("/parallel") })

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder/remote"
 )
 
 // ExecutablePath names the running build, even if a newer one has replaced its file.
@@ -57,10 +58,7 @@ func DeclareTarget(rank Rank, diskFormat string) error {
 	if os.Getenv(invocation.DeclarationVariable) != "" {
 		return errors.New("a program must call record.EnterSandbox before DeclareTarget")
 	}
-	remote := rank.(*remoteRank)
-	remote.forwardRequest(rankRequest{Method: declareTargetMethod, Name: diskFormat, Value: []byte(path)})
-	remote.forwardRequest(rankRequest{Method: declareArgumentsMethod, Value: invocation.EncodeList(initialArguments)})
-	return remote.err
+	return rank.(*remote.Rank).DeclareTarget(diskFormat, path, invocation.EncodeList(initialArguments))
 }
 
 // setProgramTarget is the launcher's part of DeclareTarget.

@@ -70,10 +70,6 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	return recorder.RunProgram(ctx, rank, arguments, output)
 }
 
-// ConnectRank returns the Rank of a process that RunProgram has started. Call it once. If the
-// launcher exits, all further calls of the Rank fail.
-func ConnectRank() (Rank, error) { return recorder.ConnectRank() }
-
 // EnterSandbox gives a recorded rank only the inputs that it will have as a target. A program that calls DeclareTarget
 // must call it before it uses any input. It then runs the program again in a sandbox, and exits if that succeeds.
 // It returns nil in that sandbox, and in a process that is not recorded.

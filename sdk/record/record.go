@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -33,7 +34,7 @@ type Site = recorder.Site
 
 // Rank is one member of a parallel job: its network, its peers and its tracer. It is not safe for
 // concurrent use.
-type Rank = recorder.Rank
+type Rank = instrument.Rank
 
 // Job is a parallel program.
 type Job = recorder.Job
@@ -63,6 +64,12 @@ func RecordExecutions(
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
 type RestartPlacement = recorder.RestartPlacement
 
+// ListRestartPlacements returns the further placements of the job that RecordRestart has recorded as t. isExhaustive adds
+// those that separate any three directories.
+func ListRestartPlacements(placement instrument.Placement, t *Trace, isExhaustive bool) []RestartPlacement {
+	return recorder.ListRestartPlacements(placement, t, isExhaustive)
+}
+
 // RecordRestart starts each server in this process on a disk that need not be empty, and records job.
 // The setup of the trace holds only the disk calls of the start and of job.Setup.
 func RecordRestart[F ClusterStarter](
@@ -90,56 +97,7 @@ func WriteTrace(path string, recorded *Trace, furtherExecutions ...*Trace) error
 
 // GetCallerSite returns the line of a calling Go function; skip is as for runtime.Caller. The result
 // does not depend on the directory that the program was built in.
-func GetCallerSite(skip int) Site { return recorder.GetCallerSite(skip + 1) }
+func GetCallerSite(skip int) Site { return instrument.GetCallerSite(skip + 1) }
 
 // GetFunctionSite returns the first line of a Go function.
 func GetFunctionSite(function any) Site { return recorder.GetFunctionSite(function) }
-
-// Access is a use of the range of a variable from Start to before End.
-type Access = recorder.Access
-
-// AccessMode says which accesses to one variable commute: two reads do, and so do two updates.
-type AccessMode = recorder.AccessMode
-
-// Footprint is what one request has read and changed of the state that clients can observe. Two requests without
-// conflicting accesses must have the same results in both orders.
-type Footprint = recorder.Footprint
-
-// Listing relates the variable Names that a listing reads to that of each Entry, apart from Entry.Name.
-type Listing = recorder.Listing
-
-// Postcondition is equal for requests of which any one has the same effect as all. The target chooses Value.
-type Postcondition = recorder.Postcondition
-
-// Placement describes a storage system that assigns each new directory to one of several servers.
-type Placement = recorder.Placement
-
-// Variable is a part of the state of the file or directory with the Call.FileID ObjectID. The target chooses Kind
-// and Name.
-type Variable = recorder.Variable
-
-const ReadAccess = recorder.ReadAccess
-
-const UpdateAccess = recorder.UpdateAccess
-
-const WriteAccess = recorder.WriteAccess
-
-// DeclareCallData passes the Data and Offset of the innermost call of rank ahead of EndCall. It is optional: it
-// lets the disk writes of the call share the memory of data, which must never change.
-func DeclareCallData(rank Rank, data []byte, offset int64) {
-	recorder.DeclareCallData(rank, data, offset)
-}
-
-// GetCanonicalID returns a number that stands for a Call.FileID in all executions. It requires IsControlled.
-func GetCanonicalID(rank Rank, id uint64) uint64 { return recorder.GetCanonicalID(rank, id) }
-
-// GetPlacement returns the server on which the execution of rank puts a new directory. If isPlaced is false,
-// the storage system chooses as usual.
-func GetPlacement(rank Rank, path string) (server int, isPlaced bool) {
-	return recorder.GetPlacement(rank, path)
-}
-
-// GetFilePlacement is GetPlacement for the first storage server of a new file.
-func GetFilePlacement(rank Rank, path string) (server int, isPlaced bool) {
-	return recorder.GetFilePlacement(rank, path)
-}

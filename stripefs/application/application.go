@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"lakemoor.example/crashcut/sdk/check"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/target"
 	"lakemoor.example/crashcut/sdk/task"
@@ -65,7 +66,7 @@ func Main(program Program) {
 }
 
 func (p Program) runRank() error {
-	rank, err := record.ConnectRank()
+	rank, err := instrument.ConnectRank()
 	if err == nil {
 		err = record.DeclareTarget(rank, diskFormat)
 	}

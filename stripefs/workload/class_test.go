@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -43,7 +44,7 @@ type searchResult struct {
 
 // searchScript also requires that a random linearization of each class has its outcome.
 func searchScript(
-	t *testing.T, source string, executionLimit int, describeRequest func(wire.Request, []byte) record.Footprint,
+	t *testing.T, source string, executionLimit int, describeRequest func(wire.Request, []byte) instrument.Footprint,
 ) (result searchResult) {
 	loaded, err := LoadScript(t.Context(), trace.Workload{Main: "a", Files: map[string][]byte{"a": []byte(source)}})
 	if err != nil {
@@ -211,9 +212,9 @@ func generateLoop(random *rand.Rand) string {
 
 // compareWithAllOrders uses as its reference a search in which all requests conflict, and no iteration is idle.
 func compareWithAllOrders(t *testing.T, generate func(*rand.Rand) string) {
-	describeConflict := func(request wire.Request, response []byte) record.Footprint {
+	describeConflict := func(request wire.Request, response []byte) instrument.Footprint {
 		footprint := stripefs.DescribeRequest(request, response)
-		footprint.Accesses = append(footprint.Accesses, record.Access{Mode: record.WriteAccess, End: 1})
+		footprint.Accesses = append(footprint.Accesses, instrument.Access{Mode: instrument.WriteAccess, End: 1})
 		return footprint
 	}
 	for seed := *firstSeed; seed < *firstSeed+*scriptCount; seed++ {

@@ -45,8 +45,9 @@ func getLayer(path string) int {
 	return layer
 }
 
+// hasAnyPrefix takes a final $ in a prefix as the end of path.
 func hasAnyPrefix(path string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path+"$", prefix) })
 }
 
 // importGraph maps each package of the module to what it imports outside its tests. The paths of the
@@ -112,6 +113,9 @@ func TestForbiddenPackagesAreNotReached(t *testing.T) {
 	}{
 		{"the service links no target", []string{"cmd/crashcut"}, append([]string{"test/"}, systemUnderTest...)},
 		{"a target links no service", append([]string{"sdk/"}, systemUnderTest...), []string{"internal/cluster/", "internal/cli", "test/"}},
+		{"the file system links no sandbox, reports or exploration", []string{"stripefs$", "checkpoint$"}, []string{
+			"internal/job", "internal/result/", "internal/class/", "internal/contract/", "internal/count/", "internal/model/", "internal/input",
+		}},
 		{"the SDK knows no particular target", []string{"sdk/"}, systemUnderTest},
 		{"exploration knows no network", exploration, []string{"net", "crypto/tls"}},
 		{"the cluster knows no file system", []string{"internal/cluster/"}, append([]string{"sdk/disk"}, exploration...)},

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -19,7 +20,7 @@ const noNode persistence.Node = -1
 type classIndex struct {
 	*recorder.Class
 	graph     *graph.Graph
-	placement recorder.Placement
+	placement instrument.Placement
 	rootID    uint64
 	// predecessors has the direct ones of each step, with program order and barriers.
 	predecessors [][]int
@@ -39,14 +40,14 @@ type locatedChange struct {
 	node      persistence.Node
 	isData    bool
 	stepIndex int
-	// isGuaranteed means that recorder.Placement.HasLocalChanges applies to it, on a disk that orders such calls.
+	// isGuaranteed means that instrument.Placement.HasLocalChanges applies to it, on a disk that orders such calls.
 	isGuaranteed bool
-	// needsSyncedLength means that recorder.Placement.DiscardsUnsyncedData applies to its data, which starts at offset.
+	// needsSyncedLength means that instrument.Placement.DiscardsUnsyncedData applies to its data, which starts at offset.
 	needsSyncedLength bool
 	offset            int64
 }
 
-func newClassIndex(class *recorder.Class, g *graph.Graph, placement recorder.Placement) *classIndex {
+func newClassIndex(class *recorder.Class, g *graph.Graph, placement instrument.Placement) *classIndex {
 	callCount := len(class.Trace.Calls)
 	x := &classIndex{
 		Class: class, graph: g, placement: placement, callNodes: make([][]persistence.Node, callCount),

@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/instrument"
 )
 
 // nodeWork is the work of visiting a node, a step or a literal.
@@ -41,7 +42,7 @@ type attempt struct {
 }
 
 // NewConfirmer returns the confirmer of class, whose contract graph is g.
-func NewConfirmer(class *recorder.Class, g *graph.Graph, placement recorder.Placement, servers Servers) *Confirmer {
+func NewConfirmer(class *recorder.Class, g *graph.Graph, placement instrument.Placement, servers Servers) *Confirmer {
 	return &Confirmer{index: newClassIndex(class, g, placement), servers: servers}
 }
 

@@ -6,6 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/recorder"
 )
 
 // serverModel says what servers are taken to force. Each forces at least as much as the previous one.
@@ -193,6 +194,6 @@ func (x *classIndex) derivePlan(
 			plan.MovesFiles, plan.MovesDirectories = plan.MovesFiles || placed.isFile, plan.MovesDirectories || !placed.isFile
 		}
 	}
-	plan.Servers = x.placement.BuildAssignment(x.Trace, servers)
+	plan.Servers = recorder.BuildAssignment(x.placement, x.Trace, servers)
 	return plan, true
 }

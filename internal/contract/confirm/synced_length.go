@@ -8,7 +8,7 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// Under record.Placement.DiscardsUnsyncedData, data survives only below a length that a sync has stored. So a crash
+// Under instrument.Placement.DiscardsUnsyncedData, data survives only below a length that a sync has stored. So a crash
 // that keeps such data must also have run a sync, which the contract graph does not know.
 
 // lengthSync makes a crash run all requests of the call sync, after the step writeStep, until it has synced the chunk.

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -88,7 +89,7 @@ func (m *mirror) startServer(server int, local disk.Disk, host wire.Host) (wire.
 func (m *mirror) runRank(rank recorder.Rank) error {
 	message := fmt.Append(nil, rank.GetIndex())
 	for _, requests := range [][]wire.Request{{{Server: 0, Message: message}, {Server: 1, Message: message}}, {{Server: 0, Message: message}}} {
-		rank.BeginCall("store", recorder.GetCallerSite(0))
+		rank.BeginCall("store", instrument.GetCallerSite(0))
 		_, err := rank.Exchange(requests)
 		rank.EndCall(recorder.Call{Path: string(message)}, err == nil)
 		m.noteError(err)
