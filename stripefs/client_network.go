@@ -34,8 +34,8 @@ func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 	if n.isPlain || len(requests) == 0 {
 		return n.Network.Exchange(requests)
 	}
-	if n.greeting.ClientID == "" {
-		if responses, err := n.greetServers(requests); n.isPlain || err != nil {
+	if n.handshakeReply.ClientID == "" {
+		if responses, err := n.performHandshake(requests); n.isPlain || err != nil {
 			return responses, err
 		}
 	}

@@ -15,32 +15,32 @@ const maximumDiskErrorCount = 3
 // connection delivers envelopes across restarts of the servers. A client shares it with its siblings.
 type connection struct {
 	wire.Network
-	// isPlain is whether the servers are from StartServer, and take no envelopes. Otherwise greeting is their first reply.
-	isPlain  bool
-	greeting responseEnvelope
-	// jobBoots are those of the earliest greeting of this client, or of one that it has met at a barrier.
+	// isPlain is whether the servers are from StartServer, and take no envelopes. Otherwise handshakeReply is their first reply.
+	isPlain        bool
+	handshakeReply responseEnvelope
+	// jobBoots are those of the earliest handshake of this client, or of one that it has synchronized with at a barrier.
 	jobBoots *bootVerifiers
-	// clientCount is the number of client IDs that have been derived from the greeting's.
+	// clientCount is the number of client IDs that have been derived from the handshakeReply's.
 	clientCount  int
 	acknowledged [MetadataServerCount]stamp
 }
 
-// greetServers sends the client's first requests. Plain servers execute them, and the others return a greeting.
-func (c *connection) greetServers(requests []wire.Request) ([][]byte, error) {
+// performHandshake sends the client's first requests. Plain servers execute them, and the others return a handshakeReply.
+func (c *connection) performHandshake(requests []wire.Request) ([][]byte, error) {
 	for attempt := range maximumAttempts {
-		responses, err := c.resendUntilAnswered(requests)
+		responses, err := c.resendUntilResponse(requests)
 		if err != nil {
 			return nil, err
 		}
-		_, isEnvelope := decodeEnvelope(responses[0], &c.greeting)
-		// The greeting lacks a restart that no client has met. A handshake reaches all servers, so it activates them first.
+		_, isEnvelope := decodeEnvelope(responses[0], &c.handshakeReply)
+		// The handshakeReply lacks a restart that no client has seen. A handshake reaches all servers, so it activates them first.
 		member, isMember := c.Network.(*memberNetwork)
 		isAfterHandshake := attempt == 0 && isMember && member.clusterID != ""
-		if c.isPlain = !isEnvelope; c.greeting.Status != inactiveStatus && !isAfterHandshake {
-			c.lowerJobBoots(c.greeting.Boots)
+		if c.isPlain = !isEnvelope; c.handshakeReply.Status != inactiveStatus && !isAfterHandshake {
+			c.lowerJobBoots(c.handshakeReply.Boots)
 			return responses, nil
 		}
-		c.greeting = responseEnvelope{}
+		c.handshakeReply = responseEnvelope{}
 		if err := c.activateServers(); err != nil {
 			return nil, err
 		}
@@ -57,8 +57,8 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 	}
 }
 
-// resendUntilAnswered waits for a server that is down as long as for a lock.
-func (c *connection) resendUntilAnswered(requests []wire.Request) (responses [][]byte, err error) {
+// resendUntilResponse waits for a server that is down as long as for a lock.
+func (c *connection) resendUntilResponse(requests []wire.Request) (responses [][]byte, err error) {
 	responses = make([][]byte, len(requests))
 	for attempt, backoff := 0, initialBackoff; attempt < maximumAttempts; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
 		var indexes []int
@@ -90,7 +90,7 @@ func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseE
 		}
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
 	}
-	responses, err := c.resendUntilAnswered(requests)
+	responses, err := c.resendUntilResponse(requests)
 	for index := 0; err == nil && index < len(replies); index++ {
 		var isEnvelope bool
 		if replies[index].message, isEnvelope = decodeEnvelope(responses[index], &replies[index]); !isEnvelope {

@@ -71,8 +71,8 @@ type replyStatus uint8
 
 const (
 	executedStatus replyStatus = iota
-	// greetingStatus answers a message without an envelope. The reply has a ClientID.
-	greetingStatus
+	// handshakeStatus answers a message without an envelope. The reply has a ClientID.
+	handshakeStatus
 	inactiveStatus
 	// resendStatus asks for the same request after the backup has been updated.
 	resendStatus
@@ -95,7 +95,7 @@ type responseEnvelope struct {
 	Access      *chunkAccess
 	// Holders have locks on an object of a request that has returned EAGAIN.
 	Holders []callAttempt
-	// Boots is what a metadata server knows of the storage servers, in a greeting and at the start of a truncate.
+	// Boots is what a metadata server knows of the storage servers, in the reply to a handshake and at the start of a truncate.
 	Boots *bootVerifiers
 	// Unacknowledged must reach the server's backup before the client may use the response.
 	Unacknowledged *changeBatch

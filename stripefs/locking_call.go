@@ -100,7 +100,7 @@ func (n *clientNetwork) endCall() {
 func (n *clientNetwork) getClientID() string {
 	if n.attempt.ID.ClientID == "" {
 		n.clientCount++
-		n.attempt.ID.ClientID = fmt.Sprint(n.greeting.ClientID, ".", n.clientCount)
+		n.attempt.ID.ClientID = fmt.Sprint(n.handshakeReply.ClientID, ".", n.clientCount)
 	}
 	return n.attempt.ID.ClientID
 }

@@ -38,11 +38,11 @@ func TestWriteIsResentOrLostAfterAnotherClientMeetsRestart(t *testing.T) {
 		cluster := startFaultyCluster(t, stripefs.DefaultModel)
 		other := stripefs.NewClient(cluster)
 		requireNoError(t, newCreateCall("/file")(other))
-		meetRestart := func() {
+		triggerRestart := func() {
 			cluster.restartStorageServers()
 			requireNoError(t, newWriteCall("/file", 0, 10)(other))
 		}
-		if !cluster.interleaveCalls(newWriteCall("/file", 10, 10), messageIndex, meetRestart) {
+		if !cluster.interleaveCalls(newWriteCall("/file", 10, 10), messageIndex, triggerRestart) {
 			break
 		}
 		if err := newSyncCall("/file")(other); !errors.Is(err, syscall.EIO) {

@@ -45,13 +45,13 @@ func measureLatency(ctx context.Context, b *benchmark, traces []inputFile, inter
 	}
 	b.printMeasurement(m)
 	var latencies, overheads []float64
-	busySeconds, timelyCount := m.getReportTime(90), 0
+	busySeconds, withinGoalCount := m.getReportTime(90), 0
 	for _, finished := range smallJobs {
 		if latency := finished.finishedAt.Sub(finished.startedAt); finished.startedAt.Sub(m.startedAt).Seconds() <= busySeconds {
 			overheads = append(overheads, latency.Seconds()-finished.report.Statistics.CPUSeconds)
 			if latencies = append(latencies, latency.Seconds()); latency <= latencyGoal {
-				timelyCount++
-			} else if len(latencies)-timelyCount <= 10 {
+				withinGoalCount++
+			} else if len(latencies)-withinGoalCount <= 10 {
 				b.printLine(
 					"  slow small job %s: began after %.1f s, took %.1f s to submit and %.1f s in all, %.1f core-seconds",
 					finished.report.Name,
@@ -69,7 +69,7 @@ func measureLatency(ctx context.Context, b *benchmark, traces []inputFile, inter
 	b.printLine(
 		"latency: %d small jobs, %.1f%% within %s; median %.2f s, 99th percentile %.2f s, maximum %.2f s",
 		len(latencies),
-		100*float64(timelyCount)/float64(
+		100*float64(withinGoalCount)/float64(
 			len(latencies),
 		),
 		latencyGoal,

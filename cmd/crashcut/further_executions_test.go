@@ -92,7 +92,7 @@ func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {
 	w.writeFile("early_mark.star", strings.NewReplacer(`io.create("/log")`, `io.mark("logged")`, `io.mark("logged")`, `io.create("/log")`).Replace(source))
 	for _, actual := range w.parseReports(w.runCommand(1, "check", "input.star", "early_mark.star", "--skip-fix-tests", "--json").stdout, 2) {
 		if !slices.ContainsFunc(actual.Findings, func(found report.Finding) bool { return strings.Contains(found.Schedule, "some ranks run ahead") }) {
-			t.Errorf("%s has no finding in a dictated schedule, so accepting the others would give status 0", actual.Name)
+			t.Errorf("%s has no finding in a derived schedule, so accepting the others would give status 0", actual.Name)
 		}
 	}
 }

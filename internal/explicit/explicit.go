@@ -142,7 +142,7 @@ func (t *tally) executeUnit(ctx context.Context, unit job.Unit, environment job.
 
 func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, error) {
 	if len(unit.Payload) == 0 {
-		if err := t.rejectScriptMistake(ctx); err != nil {
+		if err := t.rejectScriptError(ctx); err != nil {
 			return nil, err
 		}
 		total := countTotal(t.graph)
@@ -173,14 +173,14 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 	return t.exploreRegion(ctx, newLattice(t.closures, t.builder, t.limits, p.Decisions, p.Ranges), p)
 }
 
-// rejectScriptMistake returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
-func (e *Evaluator) rejectScriptMistake(ctx context.Context) error {
+// rejectScriptError returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
+func (e *Evaluator) rejectScriptError(ctx context.Context) error {
 	target, isTarget := e.judge.(*targetJudge)
 	if !isTarget || e.graph.Trace.Execution.Index > 0 || e.graph.Trace.Workload.Main == "" {
 		return nil
 	}
 	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: finding.GetUncrashedState(e.graph)})
-	if message := finding.DescribeScriptMistake(verdict.Failures); message != "" {
+	if message := finding.DescribeScriptError(verdict.Failures); message != "" {
 		return &protocol.TargetError{Message: message}
 	}
 	return err

@@ -29,8 +29,8 @@ const (
 type timerPolicy uint8
 
 const (
-	// punctualTimers fire at their deadlines in virtual time.
-	punctualTimers timerPolicy = iota
+	// deadlineTimers fire at their deadlines in virtual time.
+	deadlineTimers timerPolicy = iota
 	// earlyTimers also fire after each request of a client, as if the clients paused between requests.
 	earlyTimers
 	// lateTimers fire only when nothing else can run.

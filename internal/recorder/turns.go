@@ -105,7 +105,7 @@ func (r *recorder) detectPolling(rank *tracedRank) {
 	if len(r.holds) > 0 {
 		r.releaseFirstHold()
 	} else if r.plan.timers >= lateTimers {
-		r.plan.timers = punctualTimers
+		r.plan.timers = deadlineTimers
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -154,3 +155,6 @@ func DescribeData(data string) string {
 	}
 	return fmt.Sprintf("%d bytes (% x ...)", len(data), data[:describedByteCount])
 }
+
+// GetNameShape returns equal results for names that differ only in numbers, such as ranks and steps.
+func GetNameShape(name string) string { return numbered.GetShape(name) }

@@ -60,7 +60,7 @@ func (r *register) selectUpdates(indexes []int) (updates []*update) {
 
 func (h *history) listObservations() (observations []*observation) {
 	for _, entry := range h.locations {
-		observations = append(observations, h.observeVacancy(entry))
+		observations = append(observations, h.observeAbsentEntry(entry))
 	}
 	for _, entry := range h.locations {
 		observations = append(observations, h.observeOccupant(entry))
@@ -148,7 +148,7 @@ func (h *history) newNameObservation(entry *location, damage string) *observatio
 	return o
 }
 
-func (h *history) observeVacancy(entry *location) *observation {
+func (h *history) observeAbsentEntry(entry *location) *observation {
 	o := h.newNameObservation(entry, damageNameLost)
 	o.listCandidates = func(context task.Context) []*update {
 		if isOccupied(context, entry) || !(judge{history: h, context: context}).isReached(entry.directory) {

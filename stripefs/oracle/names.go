@@ -166,8 +166,8 @@ func (j judge) checkOccupant(entry *location, target *object) error {
 	return newFailure(damageStaleName, entry.path, "the result of the durable rename or removal", "the earlier entry from "+j.describeUpdate(entry.updates[candidates[0]]))
 }
 
-// checkVacancy judges that entry is absent from its directory, if it is.
-func (j judge) checkVacancy(entry *location) error {
+// checkAbsentEntry judges that entry is absent from its directory, if it is.
+func (j judge) checkAbsentEntry(entry *location) error {
 	if isOccupied(j.context, entry) || !j.isReached(entry.directory) {
 		return nil
 	}

@@ -67,7 +67,7 @@ func (j judge) checkObservations(observations []*trace.Call) (err error) {
 		}
 	}
 	for index := 0; err == nil && index < len(j.locations); index++ {
-		err = j.checkVacancy(j.locations[index])
+		err = j.checkAbsentEntry(j.locations[index])
 	}
 	for index := 1; err == nil && index < len(j.objectList); index++ {
 		err = j.checkExistence(j.objectList[index])

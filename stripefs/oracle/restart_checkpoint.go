@@ -9,10 +9,10 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"unicode"
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -65,7 +65,7 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 		}
 		return buildCheckpointOracle(restarted, recovered)
 	}
-	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeLeftovers, (*checkpointRestart).saveLater)}
+	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeRemainingFiles, (*checkpointRestart).saveLater)}
 }
 
 // newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last step.
@@ -147,15 +147,15 @@ func (r *checkpointRestart) describeDirectory() []string {
 			} else {
 				describeNames(name, describedChildCount)
 			}
-			features = append(features, fmt.Sprint(progress, strings.FieldsFunc(name[len(r.directory.path):], unicode.IsDigit), size > 0))
+			features = append(features, fmt.Sprint(progress, fsview.GetNameShape(name[len(r.directory.path):]), size > 0))
 		}
 	}
 	describeNames(r.directory.path, len(r.directory.steps)+removedTreeLimit)
 	return features
 }
 
-// describeLeftovers tells apart the steps with a data file: listed, interrupted, and not yet pruned.
-func (r *checkpointRestart) describeLeftovers() (features []string) {
+// describeRemainingFiles tells apart the steps with a data file: listed, interrupted, and not yet pruned.
+func (r *checkpointRestart) describeRemainingFiles() (features []string) {
 	if r.followsAbandonedStep {
 		return nil
 	}

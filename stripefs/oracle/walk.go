@@ -26,7 +26,7 @@ const (
 // The kinds of task in contractPhase.
 const (
 	occupantTask     = 'o' // location index, object index
-	vacancyTask      = 'v' // location index
+	absentEntryTask  = 'v' // location index
 	existenceTask    = 'x' // object index
 	sizeTask         = 's' // object index; entry
 	dataTask         = 'd' // object index; entry
@@ -38,7 +38,7 @@ const (
 func (h *history) buildContractPhases() []task.Phase {
 	var keys []string
 	for _, entry := range h.locations {
-		keys = append(keys, encodeKey(vacancyTask, "", int64(entry.index)))
+		keys = append(keys, encodeKey(absentEntryTask, "", int64(entry.index)))
 	}
 	phases := []task.Phase{{Name: walkPhase, Layer: task.Filesystem, IsPrerequisite: true, Keys: []string{encodeKey(rootTask, "")}, Run: h.runWalkTask}}
 	var existenceKeys []string
@@ -123,8 +123,8 @@ func (j judge) runTask(key decodedKey) error {
 	switch key.kind {
 	case occupantTask:
 		return j.checkOccupant(j.locations[key.numbers[0]], j.objectList[key.numbers[1]])
-	case vacancyTask:
-		return j.checkVacancy(j.locations[key.numbers[0]])
+	case absentEntryTask:
+		return j.checkAbsentEntry(j.locations[key.numbers[0]])
 	case listingTask:
 		directory := j.objectList[key.numbers[0]]
 		return wrapError(j.checkListing(directory), damageUnreadable, directory.path)

@@ -24,7 +24,7 @@ type litmusTest struct {
 	setup, events []trace.Event
 	// isAfterLastCall restricts the crash to the time after the last call has returned.
 	isAfterLastCall bool
-	isSurprising    func(readFunction) bool
+	isAnomalous     func(readFunction) bool
 	// permittedBy lists exactly the models that permit the result.
 	permittedBy []string
 }
@@ -56,92 +56,92 @@ var allButJournal = []string{"ext4-ordered", "ext4-writeback", "btrfs", "unorder
 var litmusTests = []litmusTest{
 	{
 		name: "prefix append", setup: newFile("/f", strings.Repeat("a", 2509)),
-		events:       []trace.Event{newWrite("/f", 2509, strings.Repeat("a", 13)), newWrite("/f", 2522, strings.Repeat("a", 2500))},
-		isSurprising: func(read readFunction) bool { return strings.Trim(read("/f"), "a") != "" },
-		permittedBy:  allButJournal,
+		events:      []trace.Event{newWrite("/f", 2509, strings.Repeat("a", 13)), newWrite("/f", 2522, strings.Repeat("a", 2500))},
+		isAnomalous: func(read readFunction) bool { return strings.Trim(read("/f"), "a") != "" },
+		permittedBy: allButJournal,
 	},
 	{
 		name: "two appends", setup: append(newFile("/f", ""), newFile("/g", "")...),
-		events:       []trace.Event{newWrite("/f", 0, "first"), newWrite("/g", 0, "second"), newCall(trace.Fsync, "/g")},
-		isSurprising: func(read readFunction) bool { return read("/f") != "first" && read("/g") == "second" },
-		permittedBy:  allButJournal,
+		events:      []trace.Event{newWrite("/f", 0, "first"), newWrite("/g", 0, "second"), newCall(trace.Fsync, "/g")},
+		isAnomalous: func(read readFunction) bool { return read("/f") != "first" && read("/g") == "second" },
+		permittedBy: allButJournal,
 	},
 	{
 		name: "create via rename", events: append(newFile("/t", "new"), newRename("/t", "/f")),
-		isSurprising: func(read readFunction) bool { return read("/f") != absent && read("/f") != "new" },
-		permittedBy:  allButJournal,
+		isAnomalous: func(read readFunction) bool { return read("/f") != absent && read("/f") != "new" },
+		permittedBy: allButJournal,
 	},
 	{
 		name: "create via fsync and rename", events: append(newFile("/t", "new"), newCall(trace.Fsync, "/t"), newRename("/t", "/f")),
-		isSurprising: func(read readFunction) bool { return read("/f") != absent && read("/f") != "new" },
+		isAnomalous: func(read readFunction) bool { return read("/f") != absent && read("/f") != "new" },
 	},
 	{
 		name: "replace via rename", setup: newFile("/f", "old"), events: append(newFile("/t", "new"), newRename("/t", "/f")),
-		isSurprising: func(read readFunction) bool { return read("/f") != "old" && read("/f") != "new" },
-		permittedBy:  allButJournal,
+		isAnomalous: func(read readFunction) bool { return read("/f") != "old" && read("/f") != "new" },
+		permittedBy: allButJournal,
 	},
 	{
 		name: "replace via fsync and rename", setup: newFile("/f", "old"),
-		events:       append(newFile("/t", "new"), newCall(trace.Fsync, "/t"), newRename("/t", "/f")),
-		isSurprising: func(read readFunction) bool { return read("/f") != "old" && read("/f") != "new" },
-		permittedBy:  []string{"posix"},
+		events:      append(newFile("/t", "new"), newCall(trace.Fsync, "/t"), newRename("/t", "/f")),
+		isAnomalous: func(read readFunction) bool { return read("/f") != "old" && read("/f") != "new" },
+		permittedBy: []string{"posix"},
 	},
 	{
 		name: "overwrites in one file", setup: newFile("/f", strings.Repeat("o", 4097)),
-		events:       []trace.Event{newWrite("/f", 4096, "n"), newWrite("/f", 0, "n")},
-		isSurprising: func(read readFunction) bool { return read("/f")[0] == 'n' && read("/f")[4096] == 'o' },
-		permittedBy:  allButJournal,
+		events:      []trace.Event{newWrite("/f", 4096, "n"), newWrite("/f", 0, "n")},
+		isAnomalous: func(read readFunction) bool { return read("/f")[0] == 'n' && read("/f")[4096] == 'o' },
+		permittedBy: allButJournal,
 	},
 	{
 		name: "name of a synced file", events: append(newFile("/f", "new"), newCall(trace.Fsync, "/f")), isAfterLastCall: true,
-		isSurprising: func(read readFunction) bool { return read("/f") != "new" },
-		permittedBy:  []string{"unordered", "posix"},
+		isAnomalous: func(read readFunction) bool { return read("/f") != "new" },
+		permittedBy: []string{"unordered", "posix"},
 	},
 	{
 		name: "two creates", events: append(newFile("/f", ""), newFile("/g", "")...),
-		isSurprising: func(read readFunction) bool { return read("/f") == absent && read("/g") != absent },
-		permittedBy:  []string{"btrfs", "unordered", "posix"},
+		isAnomalous: func(read readFunction) bool { return read("/f") == absent && read("/g") != absent },
+		permittedBy: []string{"btrfs", "unordered", "posix"},
 	},
 	{
 		name: "stale data in an append", setup: newFile("/f", ""), events: []trace.Event{newWrite("/f", 0, "nnn")},
-		isSurprising: func(read readFunction) bool { return strings.Trim(read("/f"), "n\x00") != "" },
-		permittedBy:  []string{"ext4-writeback", "posix"},
+		isAnomalous: func(read readFunction) bool { return strings.Trim(read("/f"), "n\x00") != "" },
+		permittedBy: []string{"ext4-writeback", "posix"},
 	},
 	{
 		name: "block of a replaced file in a later write", setup: newFile("/f", "old"),
-		events:       slices.Concat(newFile("/t", "new"), []trace.Event{newCall(trace.Fsync, "/t"), newRename("/t", "/f")}, newFile("/g", "other")),
-		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+		events:      slices.Concat(newFile("/t", "new"), []trace.Event{newCall(trace.Fsync, "/t"), newRename("/t", "/f")}, newFile("/g", "other")),
+		isAnomalous: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
 	},
 	{
 		name: "block of a durably replaced file in a later write", setup: newFile("/f", "old"),
 		events: slices.Concat(newFile("/t", "new"),
 			[]trace.Event{newCall(trace.Fsync, "/t"), newRename("/t", "/f"), newCall(trace.Fsync, "/")}, newFile("/g", "other")),
-		isSurprising: hasStaleData,
+		isAnomalous: hasStaleData,
 	},
 	{
 		name: "block of an unlinked file in a delayed allocation", setup: newFile("/f", "old"),
-		events:       append(newFile("/g", "other"), newCall(trace.Unlink, "/f"), newCall(trace.Fsync, "/")),
-		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+		events:      append(newFile("/g", "other"), newCall(trace.Unlink, "/f"), newCall(trace.Fsync, "/")),
+		isAnomalous: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
 	},
 	{
 		name: "block of a file that has another link", setup: append(newFile("/f", "old"), trace.Event{Op: trace.Link, Path: "/f", NewPath: "/h"}),
-		events: append(newFile("/g", "other"), newCall(trace.Unlink, "/f")), isSurprising: hasStaleData,
+		events: append(newFile("/g", "other"), newCall(trace.Unlink, "/f")), isAnomalous: hasStaleData,
 	},
 	{
 		name: "truncated block in a later write", setup: newFile("/f", "old"),
-		events:       append([]trace.Event{newTruncate("/f", 0)}, newFile("/g", "other")...),
-		isSurprising: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
+		events:      append([]trace.Event{newTruncate("/f", 0)}, newFile("/g", "other")...),
+		isAnomalous: hasStaleData, permittedBy: []string{"ext4-writeback", "posix"},
 	},
 	{
 		name: "reused block in a later hole", setup: newFile("/f", "old"),
-		events:       append([]trace.Event{newTruncate("/f", 0), newTruncate("/f", 5)}, newFile("/g", "other")...),
-		isSurprising: func(read readFunction) bool { return hasStaleData(read) && len(read("/f")) == 5 },
+		events:      append([]trace.Event{newTruncate("/f", 0), newTruncate("/f", 5)}, newFile("/g", "other")...),
+		isAnomalous: func(read readFunction) bool { return hasStaleData(read) && len(read("/f")) == 5 },
 	},
 	{
 		name: "both names after a rename", setup: append(newFile("/f", "old"), newCall(trace.Mkdir, "/d")),
 		events: []trace.Event{newRename("/f", "/d/f"), newCall(trace.Fsync, "/d")}, isAfterLastCall: true,
-		isSurprising: func(read readFunction) bool { return read("/f") == read("/d/f") },
-		permittedBy:  []string{"btrfs", "posix"},
+		isAnomalous: func(read readFunction) bool { return read("/f") == read("/d/f") },
+		permittedBy: []string{"btrfs", "posix"},
 	},
 	{
 		name: "former name of a synced file", setup: append(newFile("/f", "old"), newCall(trace.Mkdir, "/d")),
@@ -150,50 +150,50 @@ var litmusTests = []litmusTest{
 			newCall(trace.Unlink, "/f"), newCall(trace.Fdatasync, "/d/f"),
 		},
 		isAfterLastCall: true,
-		isSurprising:    func(read readFunction) bool { return read("/f") == "old" && read("/d/f") == "" },
+		isAnomalous:     func(read readFunction) bool { return read("/f") == "old" && read("/d/f") == "" },
 		permittedBy:     []string{"btrfs", "unordered", "posix"},
 	},
 	{
 		name: "removed link after a directory sync", setup: newFile("/f", "old"), isAfterLastCall: true,
-		events:       []trace.Event{{Op: trace.Link, Path: "/f", NewPath: "/g"}, newCall(trace.Unlink, "/g"), newCall(trace.Fsync, "/")},
-		isSurprising: func(read readFunction) bool { return read("/g") != absent },
-		permittedBy:  []string{"btrfs"},
+		events:      []trace.Event{{Op: trace.Link, Path: "/f", NewPath: "/g"}, newCall(trace.Unlink, "/g"), newCall(trace.Fsync, "/")},
+		isAnomalous: func(read readFunction) bool { return read("/g") != absent },
+		permittedBy: []string{"btrfs"},
 	},
 	{
 		name: "reused name of a new file", isAfterLastCall: true,
-		events:       slices.Concat(newFile("/f", ""), []trace.Event{newRename("/f", "/g")}, newFile("/f", "new"), []trace.Event{newCall(trace.Fsync, "/f")}),
-		isSurprising: func(read readFunction) bool { return read("/f") == "new" && read("/g") == absent },
-		permittedBy:  []string{"btrfs", "posix"},
+		events:      slices.Concat(newFile("/f", ""), []trace.Event{newRename("/f", "/g")}, newFile("/f", "new"), []trace.Event{newCall(trace.Fsync, "/f")}),
+		isAnomalous: func(read readFunction) bool { return read("/f") == "new" && read("/g") == absent },
+		permittedBy: []string{"btrfs", "posix"},
 	},
 	{
 		name: "reused name of a new directory", isAfterLastCall: true,
 		events: slices.Concat([]trace.Event{newCall(trace.Mkdir, "/d")}, newFile("/d/f", "new"), []trace.Event{
 			newCall(trace.Fsync, "/d/f"), newRename("/d", "/e"), newCall(trace.Mkdir, "/d"), newCall(trace.Create, "/d/g"),
 		}),
-		isSurprising: func(read readFunction) bool { return read("/d/g") == "" && read("/e/f") == absent },
-		permittedBy:  []string{"btrfs", "unordered", "posix"},
+		isAnomalous: func(read readFunction) bool { return read("/d/g") == "" && read("/e/f") == absent },
+		permittedBy: []string{"btrfs", "unordered", "posix"},
 	},
 	{
 		name: "former file under a removed name", setup: newFile("/f", "old"), isAfterLastCall: true,
-		events:       []trace.Event{newCall(trace.Unlink, "/f"), newCall(trace.Create, "/f"), newCall(trace.Fsync, "/f"), newCall(trace.Unlink, "/f")},
-		isSurprising: func(read readFunction) bool { return read("/f") == "old" },
-		permittedBy:  []string{"btrfs", "unordered", "posix"},
+		events:      []trace.Event{newCall(trace.Unlink, "/f"), newCall(trace.Create, "/f"), newCall(trace.Fsync, "/f"), newCall(trace.Unlink, "/f")},
+		isAnomalous: func(read readFunction) bool { return read("/f") == "old" },
+		permittedBy: []string{"btrfs", "unordered", "posix"},
 	},
 	{
 		name: "truncated page after an extension", setup: newFile("/f", "old"), events: []trace.Event{newTruncate("/f", 0), newTruncate("/f", 2)},
-		isSurprising: func(read readFunction) bool { return read("/f") == "ol" },
-		permittedBy:  []string{"btrfs"},
+		isAnomalous: func(read readFunction) bool { return read("/f") == "ol" },
+		permittedBy: []string{"btrfs"},
 	},
 	{
 		name: "synced truncated tail after an extension", setup: newFile("/f", "old"), isAfterLastCall: true,
-		events:       []trace.Event{newTruncate("/f", 1), newCall(trace.Fsync, "/f"), newTruncate("/f", 2)},
-		isSurprising: func(read readFunction) bool { return read("/f") == "ol" },
-		permittedBy:  []string{"btrfs"},
+		events:      []trace.Event{newTruncate("/f", 1), newCall(trace.Fsync, "/f"), newTruncate("/f", 2)},
+		isAnomalous: func(read readFunction) bool { return read("/f") == "ol" },
+		permittedBy: []string{"btrfs"},
 	},
 	{
 		name: "no name after a rename", setup: newFile("/f", "old"), events: []trace.Event{newRename("/f", "/g")},
-		isSurprising: func(read readFunction) bool { return read("/f") == absent && read("/g") == absent },
-		permittedBy:  []string{"posix"},
+		isAnomalous: func(read readFunction) bool { return read("/f") == absent && read("/g") == absent },
+		permittedBy: []string{"posix"},
 	},
 }
 
@@ -201,9 +201,9 @@ func (test *litmusTest) isPermitted(t *testing.T, model string) bool {
 	t.Helper()
 	g := buildGraph(t, tracetest.NewSingleServer(model, test.setup, test.events))
 	builder := image.NewBuilder(g)
-	isSurprising := func(state persistence.Set) bool {
+	isAnomalous := func(state persistence.Set) bool {
 		crashed := builder.Build(state).GetDisks()[0]
-		return test.isSurprising(func(path string) string {
+		return test.isAnomalous(func(path string) string {
 			buffer := make([]byte, 2*trace.PageSize)
 			count, err := crashed.ReadAt(path, buffer, 0)
 			if errors.Is(err, fs.ErrNotExist) {
@@ -214,10 +214,10 @@ func (test *litmusTest) isPermitted(t *testing.T, model string) bool {
 		})
 	}
 	if test.isAfterLastCall {
-		return hasFinalState(g, isSurprising)
+		return hasFinalState(g, isAnomalous)
 	}
 	for state := range g.EnumerateStates() {
-		if isSurprising(state) {
+		if isAnomalous(state) {
 			return true
 		}
 	}

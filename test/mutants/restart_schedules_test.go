@@ -7,7 +7,7 @@ import (
 )
 
 // No default schedule empties /archive/index while /dirty exists.
-func TestSecondCrashThatNeedsAnOverlapOfTwoRanksDictatesIt(t *testing.T) {
+func TestSecondCrashThatNeedsAnOverlapOfTwoRanksDerivesIt(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2
 def write_file(io, path):

@@ -73,7 +73,7 @@ func (s *server) isForced(sync trace.Op, number int, o *operation) bool {
 		return false
 	}
 	isOwn := o.inode == number
-	syncsName := strings.HasPrefix(s.Model, "ext4") || s.Model == "btrfs" && isOwn && s.gaveCurrentName(o)
+	syncsName := strings.HasPrefix(s.Model, "ext4") || s.Model == "btrfs" && isOwn && s.createdCurrentName(o)
 	if s.live.inodes[number].kind == disk.Directory {
 		return slices.ContainsFunc(o.entries, func(change entryChange) bool { return change.directory == number }) ||
 			isOwn && o.isSetxattr() ||
@@ -88,8 +88,8 @@ func (s *server) isForced(sync trace.Op, number int, o *operation) bool {
 	return isOwn && o.isSetxattr() || syncsName && len(o.entries) > 0 && (isOwn || o.replaced == number)
 }
 
-// gaveCurrentName reports whether o set an entry that no later operation has changed.
-func (s *server) gaveCurrentName(o *operation) bool {
+// createdCurrentName reports whether o set an entry that no later operation has changed.
+func (s *server) createdCurrentName(o *operation) bool {
 	if len(o.entries) == 0 || o.entries[0].child == noInode {
 		return false
 	}

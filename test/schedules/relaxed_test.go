@@ -59,7 +59,7 @@ func hasFailure(t *testing.T, executions []*trace.Trace) bool {
 
 func TestSelectedExecutionsFailWhereAnyOfManyDoes(t *testing.T) {
 	t.Parallel()
-	failingCount, dictatedCount := 0, 0
+	failingCount, derivedCount := 0, 0
 	for seed := range *caseCount {
 		random := rand.New(rand.NewPCG(seed, 2))
 		generated := generateWorkload(random, 5, 3)
@@ -68,16 +68,16 @@ func TestSelectedExecutionsFailWhereAnyOfManyDoes(t *testing.T) {
 			literals = append(literals, strings.Repeat("not ", position%2)+generated.facts[index])
 		}
 		source := generated.script + fmt.Sprintf("def check(io):\n  if %s: fail('forbidden')\n", strings.Join(literals, " and "))
-		// Two executions leave most failures to the dictated ones.
+		// Two executions leave most failures to the derived ones.
 		selected := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 2})
 		switch {
 		case hasFailure(t, selected):
-			failingCount, dictatedCount = failingCount+1, dictatedCount+len(selected)/3
+			failingCount, derivedCount = failingCount+1, derivedCount+len(selected)/3
 		case hasFailure(t, recordScript(t, source, workload.Options{ExecutionLimit: 40})):
 			t.Errorf("seed %d: no selected execution fails in\n%s", seed, source)
 		}
 	}
-	if t.Logf("%d workloads fail, %d of them only in a dictated execution", failingCount, dictatedCount); dictatedCount == 0 {
-		t.Error("no workload needed a dictated execution")
+	if t.Logf("%d workloads fail, %d of them only in a derived execution", failingCount, derivedCount); derivedCount == 0 {
+		t.Error("no workload needed a derived execution")
 	}
 }

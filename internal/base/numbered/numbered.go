@@ -5,6 +5,9 @@ import "strings"
 
 const digits = "0123456789"
 
+// Pattern is the regular expression of a number.
+const Pattern = "[" + digits + "]+"
+
 // ReplaceNumbers returns text with the result of replace in place of each run of digits.
 func ReplaceNumbers(text string, replace func(number string) string) string {
 	var builder strings.Builder

@@ -26,8 +26,8 @@ const allProcesses = -1
 // maxTransferLength is the number of bytes after which Linux ends any write.
 const maxTransferLength = 0x7ffff000
 
-// harmlessSignals end no process by default.
-var harmlessSignals = []unix.Signal{unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH}
+// nonFatalSignals end no process by default.
+var nonFatalSignals = []unix.Signal{unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH}
 
 // faultEvidence detects the faults of the machine that a checker cannot tell from damage to the image.
 type faultEvidence struct {
@@ -113,7 +113,7 @@ func (e *execution) recordSignal(stop ptrace.Event) {
 	}
 	switch {
 	case owner == nil || e.tasks[e.rootID] == nil || e.isAbandoned: // The observer ends the remaining tasks.
-	case status.Stopped() && status.StopSignal()&^0x80 != unix.SIGTRAP && !slices.Contains(harmlessSignals, status.StopSignal()):
+	case status.Stopped() && status.StopSignal()&^0x80 != unix.SIGTRAP && !slices.Contains(nonFatalSignals, status.StopSignal()):
 		e.recordDelivery(stop.TaskID, status.StopSignal())
 	case owner == e.root: // Run.Status has its signal.
 	case owner.ownCPULimit != nil && 2*stop.CPUTime.Seconds() >= float64(owner.ownCPULimit.Cur): // The kernel only samples the time for a limit.

@@ -206,7 +206,7 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 	if descriptorIndex != noArgument {
 		descriptor = int32(c.getArgument(descriptorIndex))
 	}
-	c.asksForFork = filePath == ForkPointPath && c.taskID == c.rootID
+	c.requestsFork = filePath == ForkPointPath && c.taskID == c.rootID
 	c.owner.reportsFieldUses = c.owner.reportsFieldUses || filePath == FieldReportsPath
 	if filePath == FieldReportsPath || filePath == UsedBlocksPath || filePath == UsedTimesPath {
 		c.usesBlocks, c.usesTimes = c.usesBlocks || c.isTouched && filePath == UsedBlocksPath, c.usesTimes || c.isTouched && filePath == UsedTimesPath

@@ -132,7 +132,7 @@ type execution struct {
 	// listings holds the records that each open directory has yet to return.
 	listings map[listingKey][][]byte
 	// hasSideEffect is whether the checker has done something that a fork would not repeat.
-	hasSideEffect, asksForFork, mustRepeat bool
+	hasSideEffect, requestsFork, mustRepeat bool
 	// usesBlocks and usesTimes are those of Run.
 	usesBlocks, usesTimes bool
 	// watchpoints is indexed by the ID of a task.
@@ -319,7 +319,7 @@ func (e *execution) handleCall(id int, owner *process) error {
 		return err
 	}
 	needsTemplate := e.request.AllowsFork && e.warmed == nil && !e.isForkUnsafe
-	if needsTemplate && !wasTouched && id == e.rootID && (e.asksForFork || e.isTouched && e.canForkRoot()) {
+	if needsTemplate && !wasTouched && id == e.rootID && (e.requestsFork || e.isTouched && e.canForkRoot()) {
 		output, err := io.ReadAll(io.NewSectionReader(e.log, 0, maxTemplateOutputLength))
 		if err != nil {
 			return err

@@ -5,24 +5,24 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// labelExcuse is the reason why asking for an unmarked label may be no mistake.
-type labelExcuse int
+// labelExemption is the reason why a query for an unmarked label may be no error.
+type labelExemption int
 
 const (
-	noExcuse labelExcuse = iota
+	noExemption labelExemption = iota
 	// continuesSeries is that of a computed label in a marked series, such as that of the step after the last.
 	continuesSeries
 	// markedInRace is that of a label that another schedule or a fault may mark.
 	markedInRace
 )
 
-// newSpellingTest returns usageLog.findExcuse.
-func (c *Check) newSpellingTest(recorded *trace.Trace) func(label string) labelExcuse {
+// newSpellingTest returns usageLog.findExemption.
+func (c *Check) newSpellingTest(recorded *trace.Trace) func(label string) labelExemption {
 	if recorded.Execution.Index > 0 {
 		return nil // A further execution may have ended early.
 	}
 	var markedFamilies map[string]bool
-	return func(label string) labelExcuse {
+	return func(label string) labelExemption {
 		if markedFamilies == nil {
 			markedFamilies = map[string]bool{}
 			for marked := range c.marks {
@@ -35,6 +35,6 @@ func (c *Check) newSpellingTest(recorded *trace.Trace) func(label string) labelE
 		case markedFamilies[script.GetLabelFamily(label)] && !c.loaded.HasStringLiteral(label):
 			return continuesSeries
 		}
-		return noExcuse
+		return noExemption
 	}
 }

@@ -20,9 +20,9 @@ type usageLog struct {
 	scriptError error
 	// misspelled has the labels without an excuse, and unmarked also those that continue a series.
 	misspelled, unmarked map[string]error
-	// findExcuse tests an unmarked label, under mutex. If it is nil, no label is an error.
-	findExcuse func(label string) labelExcuse
-	// isTested holds the arguments of findExcuse.
+	// findExemption tests an unmarked label, under mutex. If it is nil, no label is an error.
+	findExemption func(label string) labelExemption
+	// isTested holds the arguments of findExemption.
 	isTested       map[string]bool
 	hasMarkedLabel bool
 }
@@ -50,13 +50,13 @@ func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.hasMarkedLabel = u.hasMarkedLabel || isMarked
-	if isMarked || u.findExcuse == nil || u.isTested[label] {
+	if isMarked || u.findExemption == nil || u.isTested[label] {
 		return
 	}
 	u.isTested[label] = true
 	err := fmt.Errorf("%s: io.reached(%q) is never true: the workload never marks that label", source, label)
-	switch u.findExcuse(label) {
-	case noExcuse:
+	switch u.findExemption(label) {
+	case noExemption:
 		u.misspelled[label], u.unmarked[label] = err, err
 	case continuesSeries:
 		u.unmarked[label] = err

@@ -121,20 +121,20 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 			undecided = append(undecided, int32(index))
 		}
 	}
-	isRuledOut := func(f Guard) bool { return p.solveGuard(f, site, stepBudget) == Unsatisfiable }
+	isUnsatisfiable := func(f Guard) bool { return p.solveGuard(f, site, stepBudget) == Unsatisfiable }
 	// After n guards in a row have been ruled out, one search tries the next 3(n-1) together.
-	for ruledOutCount := 0; len(undecided) > 0; {
+	for unsatisfiableCount := 0; len(undecided) > 0; {
 		var group []Guard
-		for _, index := range undecided[:max(1, min(3*(ruledOutCount-1), len(undecided)-1))] {
+		for _, index := range undecided[:max(1, min(3*(unsatisfiableCount-1), len(undecided)-1))] {
 			group = append(group, guards[index])
 		}
 		switch {
-		case (len(indexes) > 0 || len(undecided) > 1) && isRuledOut(p.table.Or(group...)):
-			undecided, ruledOutCount = undecided[len(group):], ruledOutCount+len(group)
+		case (len(indexes) > 0 || len(undecided) > 1) && isUnsatisfiable(p.table.Or(group...)):
+			undecided, unsatisfiableCount = undecided[len(group):], unsatisfiableCount+len(group)
 		case len(group) > 1:
-			ruledOutCount = 0
+			unsatisfiableCount = 0
 		default:
-			indexes, undecided, ruledOutCount = append(indexes, undecided[0]), undecided[1:], 0
+			indexes, undecided, unsatisfiableCount = append(indexes, undecided[0]), undecided[1:], 0
 		}
 	}
 	return indexes

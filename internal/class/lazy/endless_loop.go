@@ -20,8 +20,8 @@ type progressMonitor struct {
 
 var fingerprintSeed = maphash.MakeSeed()
 
-// isStuck follows each iteration. It compares two consecutive iterations of two consecutive intervals.
-func (m *progressMonitor) isStuck(e *evaluator) bool {
+// isWithoutProgress follows each iteration. It compares two consecutive iterations of two consecutive intervals.
+func (m *progressMonitor) isWithoutProgress(e *evaluator) bool {
 	if m.iterationCount++; m.iterationCount < progressInterval || m.iterationCount%progressInterval > 1 {
 		return false
 	}

@@ -96,14 +96,14 @@ func (e *evaluator) resumeFlow(resumed arrival) value {
 type junction struct {
 	mark     flowMark
 	arrivals []arrival
-	// soleResult is set if the only flow since mark has arrived. Its assumptions are then still in force.
-	soleResult value
+	// singleFlowResult is set if the only flow since mark has arrived. Its assumptions are then still in force.
+	singleFlowResult value
 }
 
 // jumpTo ends the flow, which continues after target. It returns nil, for the caller to return.
 func (e *evaluator) jumpTo(target *junction, result value) value {
 	if e.forkDepth == target.mark.forkDepth && e.waitingCount == target.mark.waitingCount {
-		target.soleResult = result
+		target.singleFlowResult = result
 		return nil
 	}
 	e.dropExcludedCases()
@@ -125,7 +125,7 @@ func (e *evaluator) joinFlows(target *junction, body func() value) value {
 		e.jumpTo(target, result)
 	}
 	if len(target.arrivals) == 0 {
-		return target.soleResult
+		return target.singleFlowResult
 	}
 	e.restoreMark(target.mark)
 	e.waitingCount -= len(target.arrivals)

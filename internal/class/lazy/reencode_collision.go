@@ -195,8 +195,8 @@ func (a *aligner) alignEntries(opening, closing string, entries []guarded, align
 	if !a.appendPiece(opening) {
 		return false
 	}
-	// rests holds the rest before each aligned entry and its separator.
-	var rests []string
+	// entryRemainders holds the rest before each aligned entry and its separator.
+	var entryRemainders []string
 	alignRange := func(start, end, precedingCount int) bool {
 		for index := start; index < end; index++ {
 			if (index > start || precedingCount > 0) && !a.appendPiece(separator) || !alignEntry(index) {
@@ -209,14 +209,14 @@ func (a *aligner) alignEntries(opening, closing string, entries []guarded, align
 		for end < len(entries) && entries[end].condition == entries[start].condition {
 			end++
 		}
-		saved, alignedCount, isAligned := a.alignment, len(rests), entries[start].condition != never
+		saved, alignedCount, isAligned := a.alignment, len(entryRemainders), entries[start].condition != never
 		for index := start; index < end && isAligned; index++ {
-			rests = append(rests, a.rest)
+			entryRemainders = append(entryRemainders, a.rest)
 			before := a.alignment
-			isAligned = alignRange(index, index+1, len(rests)-1)
+			isAligned = alignRange(index, index+1, len(entryRemainders)-1)
 			if !isAligned && a.toleratesMismatch && !a.ignoresContent && a.applyFacts(entries[index].condition) == always {
 				a.alignment, a.ignoresContent = before, true
-				isAligned = alignRange(index, index+1, len(rests)-1)
+				isAligned = alignRange(index, index+1, len(entryRemainders)-1)
 				a.ignoresContent = false
 			}
 		}
@@ -227,10 +227,10 @@ func (a *aligner) alignEntries(opening, closing string, entries []guarded, align
 			return false
 		}
 		// The entries of another variant of a sector precede or follow those that they replace.
-		a.alignment, rests = saved, rests[:alignedCount]
+		a.alignment, entryRemainders = saved, entryRemainders[:alignedCount]
 		a.addAlternatives(a.rest, func() bool { return alignRange(start, end, alignedCount) })
 		if replaced := alignedCount - (end - start); replaced >= 0 {
-			a.addAlternatives(rests[replaced], func() bool { return alignRange(start, end, replaced) })
+			a.addAlternatives(entryRemainders[replaced], func() bool { return alignRange(start, end, replaced) })
 		}
 	}
 	return a.appendPiece(closing)

@@ -163,26 +163,26 @@ func (e *evaluator) crashRestart() {
 // final if an encodedData and all other edits are durable, and otherwise a torn one.
 func (e *evaluator) crashVersions(file fsview.Node, edits []loggedEdit, final []fileVersion, contents map[string]*text) []fileVersion {
 	overlay := e.call.Overlay
-	var executions, risks []condition
+	var executions, lossConditions []condition
 	for _, logged := range edits {
 		executions = append(executions, e.And(logged.data.Selector, logged.data.IsExecuted))
-		risks = append(risks, e.And(logged.data.Selector, logged.data.IsDurable.Not()))
+		lossConditions = append(lossConditions, e.And(logged.data.Selector, logged.data.IsDurable.Not()))
 	}
-	initial, isChanged, isAtRisk := overlay.listVersions(file)[0], e.Or(executions...), e.Or(risks...)
+	initial, isChanged, mayLoseChange := overlay.listVersions(file)[0], e.Or(executions...), e.Or(lossConditions...)
 	initial.condition = isChanged.Not()
 	var torn *text
 	switch content := e.readText(initial.node, 0, fsview.MaximumOffset); {
 	case !hasEncodedEdit(edits): // The torn version has the final ones too, and a reader then forks less.
-		torn, isAtRisk = e.buildTornContent(file, content, edits), always
+		torn, mayLoseChange = e.buildTornContent(file, content, edits), always
 	case e.fillsFirstSector(file, content, edits):
-		torn, isAtRisk = e.crashFirstSector(edits)
+		torn, mayLoseChange = e.crashFirstSector(edits)
 	default:
 		torn = e.deferTornContent(file, content, edits)
 	}
-	versions := []fileVersion{initial, overlay.newVersion(e.And(isChanged, isAtRisk), always, torn)}
+	versions := []fileVersion{initial, overlay.newVersion(e.And(isChanged, mayLoseChange), always, torn)}
 	for _, version := range final {
-		if content := contents[version.node.Handle]; content != nil && isAtRisk != always {
-			versions = append(versions, overlay.newVersion(e.And(version.condition, isChanged, isAtRisk.Not()), always, content))
+		if content := contents[version.node.Handle]; content != nil && mayLoseChange != always {
+			versions = append(versions, overlay.newVersion(e.And(version.condition, isChanged, mayLoseChange.Not()), always, content))
 		}
 	}
 	return versions

@@ -180,7 +180,7 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 			mayEnd = hasZeroTail(initial)
 		}
 		// A cut that leaves the sector of a snapshot adds no state.
-		hasLaterWriteBelow, hasLaterChangeAbove, hasTruncate, culprit := false, false, false, edits[0]
+		hasLaterWriteBelow, hasLaterChangeAbove, hasTruncate, exposingEdit := false, false, false, edits[0]
 		for index, logged := range edits {
 			isAbove := logged.end.maximum > end
 			if mayEnd != never {
@@ -198,11 +198,11 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 			}
 			hasTruncate = hasTruncate || logged.isTruncate
 			if !isVisible && hasLaterWriteBelow && hasLaterChangeAbove {
-				isVisible, culprit = true, logged
+				isVisible, exposingEdit = true, logged
 			}
 		}
 		if isVisible {
-			sector = e.spliceTexts(cutWhere(e.And(mayEnd, crash.TestLoss(culprit.data, -end)), sector, end-start), newZeros(size))
+			sector = e.spliceTexts(cutWhere(e.And(mayEnd, crash.TestLoss(exposingEdit.data, -end)), sector, end-start), newZeros(size))
 		}
 	}
 	return sector

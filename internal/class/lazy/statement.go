@@ -93,7 +93,7 @@ func (e *evaluator) executeWhile(loop *syntax.WhileStmt) value {
 			return nil
 		}
 		for monitor := (progressMonitor{loop: loop}); e.runIteration(exit, runBody) != nil; {
-			if monitor.isStuck(e) {
+			if monitor.isWithoutProgress(e) {
 				return e.abandonFlow()
 			}
 		}

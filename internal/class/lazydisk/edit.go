@@ -107,10 +107,10 @@ func applyLayer[T comparable](
 		}
 	}
 	// A group is blind if its result does not depend on the value.
-	isBlind := make([]bool, len(groups))
+	ignoresValue := make([]bool, len(groups))
 	for index, result := range results {
 		group := index % len(groups)
-		isBlind[group] = index == group || isBlind[group] && result == results[group]
+		ignoresValue[group] = index == group || ignoresValue[group] && result == results[group]
 	}
 	row := results
 	for value, hasValue := range before.VisitCases {
@@ -121,9 +121,9 @@ func applyLayer[T comparable](
 			cases.Add(value, hasValue)
 		}
 		for index, group := range slices.Backward(groups) {
-			if isBlind[index] && len(row) == len(results) {
+			if ignoresValue[index] && len(row) == len(results) {
 				cases.Add(row[index], group.condition)
-			} else if !isBlind[index] && isChanged {
+			} else if !ignoresValue[index] && isChanged {
 				cases.Add(row[index], table.And(hasValue, group.condition))
 			}
 		}

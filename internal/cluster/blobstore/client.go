@@ -63,9 +63,9 @@ type Client struct {
 	listedCoordinators []string
 	// listedRevocations has the revoked keys of all listings.
 	listedRevocations map[string]bool
-	// failedAt has the nodes that have not answered since, and answeredAt each node's latest answer.
-	failedAt, answeredAt map[string]time.Time
-	probeQueues          map[string]*coalesce.Queue[probe, bool]
+	// failedAt has the nodes that have not answered since, and respondedAt each node's latest answer.
+	failedAt, respondedAt map[string]time.Time
+	probeQueues           map[string]*coalesce.Queue[probe, bool]
 }
 
 // NewClient returns a client of the cluster that credential names.
@@ -77,7 +77,7 @@ func NewClient(credential *credentials.Credential) *Client {
 		uploadSlots:  semaphore.NewWeighted(maximumConcurrentBlobs),
 		bases:        baseSet{installedPaths: listInstalledPrograms()},
 		failedAt:     map[string]time.Time{},
-		answeredAt:   map[string]time.Time{},
+		respondedAt:  map[string]time.Time{},
 		probeQueues:  map[string]*coalesce.Queue[probe, bool]{},
 	}
 	client.getNodes, client.getRevokedKeys = client.listNodes, client.getListedRevocations
@@ -215,7 +215,7 @@ func (c *Client) sendExchange(ctx context.Context, request exchange) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.failedAt, request.address)
-		c.answeredAt[request.address] = time.Now()
+		c.respondedAt[request.address] = time.Now()
 	} else if ctx.Err() == nil {
 		c.demoteUnresponsiveNode(request.address, time.Now())
 	}
@@ -226,7 +226,7 @@ func (c *Client) sendExchange(ctx context.Context, request exchange) error {
 func (c *Client) demoteUnresponsiveNode(address string, since time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.answeredAt[address].After(since) {
+	if !c.respondedAt[address].After(since) {
 		c.failedAt[address] = time.Now()
 	}
 }

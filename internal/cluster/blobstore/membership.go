@@ -43,8 +43,8 @@ func (s *Service) followMembership(ctx context.Context) {
 	for ctx.Err() == nil {
 		coordinators := slices.Clone(s.getCoordinators())
 		statuses := s.requestStatuses(ctx, coordinators, 0)
-		hasAnswered := func(address string) bool { _, exists := statuses[address]; return exists }
-		s.unreachableCoordinators.Store(new(slices.DeleteFunc(coordinators, hasAnswered)))
+		hasResponded := func(address string) bool { _, exists := statuses[address]; return exists }
+		s.unreachableCoordinators.Store(new(slices.DeleteFunc(coordinators, hasResponded)))
 		select {
 		case <-ctx.Done():
 		case <-time.After(membershipInterval):

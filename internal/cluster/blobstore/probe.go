@@ -86,17 +86,17 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request.abandoned = ctx.Done()
-	replies, isAsked := make(chan reply[bool]), map[string]bool{}
+	replies, isQueried := make(chan reply[bool]), map[string]bool{}
 	var nodes, holders []string
 	pendingCount, requiredCount := 0, 0
 	askOwners := func() (err error) {
 		nodes, err = c.rankNodes(ctx, request.Hash)
 		requiredCount = c.getRequiredCopyCount(nodes)
 		for _, address := range c.getOwners(nodes) {
-			if isAsked[address] {
+			if isQueried[address] {
 				continue
 			}
-			isAsked[address], pendingCount = true, pendingCount+1
+			isQueried[address], pendingCount = true, pendingCount+1
 			go func() {
 				hasCopy, err := c.getProbeQueue(address).ProcessItem(ctx, request)
 				select {
@@ -111,7 +111,7 @@ func (c *Client) probeCopies(ctx context.Context, request probe) (isDurable bool
 	ticks, hasTicked := time.Tick(responseTimeout+responseTimeout/10), false
 	for err = askOwners(); err == nil && pendingCount > 0 && !c.isDurable(holders, nodes); {
 		// A failure is an answer too: a retired node or a revoked credential must not prolong the wait.
-		if len(isAsked)-pendingCount >= requiredCount && (hasTicked || len(holders)+pendingCount < requiredCount) {
+		if len(isQueried)-pendingCount >= requiredCount && (hasTicked || len(holders)+pendingCount < requiredCount) {
 			break
 		}
 		select {

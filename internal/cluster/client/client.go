@@ -64,8 +64,8 @@ type route struct {
 	// coordinator would never answer.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// answeredAt is zero until the first answer.
-	answeredAt time.Time
+	// respondedAt is zero until the first answer.
+	respondedAt time.Time
 }
 
 // New returns a client of the cluster that has a coordinator at one of addresses, which is not empty.
@@ -161,7 +161,7 @@ func callMethod[Request, Response any](
 
 		if err == nil {
 			c.mutex.Lock()
-			if current.answeredAt = time.Now(); time.Since(c.listedAt) > memberListLifetime {
+			if current.respondedAt = time.Now(); time.Since(c.listedAt) > memberListLifetime {
 				c.startProbe(current.address, current)
 			}
 			c.mutex.Unlock()

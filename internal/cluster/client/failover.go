@@ -33,7 +33,7 @@ func (c *Client) probeWhileUnresponsive(attempt context.Context, current *route,
 			return
 		}
 		c.mutex.Lock()
-		isUnresponsive := time.Since(current.answeredAt) > leaderResponseTimeout
+		isUnresponsive := time.Since(current.respondedAt) > leaderResponseTimeout
 		if isUnresponsive && time.Since(c.probedAt) >= probeInterval {
 			c.probedAt = time.Now()
 			for _, address := range c.addresses {
@@ -87,7 +87,7 @@ func (c *Client) probeCoordinator(address string, current *route) {
 	case leader.Address != current.address:
 		c.setRoute(leader.Address)
 	case address == current.address:
-		current.answeredAt = time.Now()
+		current.respondedAt = time.Now()
 	}
 }
 

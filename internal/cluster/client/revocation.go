@@ -86,9 +86,9 @@ func (f *revocationFilter) surveyCoordinators() {
 			hasLeader <- leader.Address != ""
 		}()
 	}
-	for index, answerCount := 0, 0; index < len(f.addresses) && answerCount <= len(f.addresses)/2; index++ {
+	for index, responseCount := 0, 0; index < len(f.addresses) && responseCount <= len(f.addresses)/2; index++ {
 		if <-hasLeader {
-			answerCount++
+			responseCount++
 		}
 	}
 }

@@ -105,8 +105,8 @@ func (s *Server) verifyNodes(ctx context.Context, request api.VerifyRequest) (no
 
 // describeNode gives the node at address the given state only if it holds its share of the blobs.
 func describeNode(address string, state api.NodeState, statuses map[string]api.BlobStatus) api.StorageNode {
-	blobs, hasAnswered := statuses[address]
-	if !hasAnswered {
+	blobs, hasResponded := statuses[address]
+	if !hasResponded {
 		state = api.NodeUnreachable
 	} else if !blobs.IsComplete {
 		state = api.NodeCatchingUp

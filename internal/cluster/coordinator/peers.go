@@ -18,7 +18,7 @@ import (
 // Unlike api.Version, it can rise without refusing any client.
 const peerProtocolVersion = 1
 
-const upgradeRemedy = "stop all coordinators, and start them with one release"
+const upgradeInstruction = "stop all coordinators, and start them with one release"
 
 // The methods that coordinators call on each other.
 var (
@@ -55,7 +55,7 @@ func (s *Server) checkPeerHeader(header peerHeader) error {
 		return api.NewError(api.Invalid,
 			"the peer runs another release, with the protocol version %d.%d, and %s has %d.%d; %s",
 			header.ProtocolVersion, header.LedgerVersion,
-			s.config.Address, own.ProtocolVersion, own.LedgerVersion, upgradeRemedy)
+			s.config.Address, own.ProtocolVersion, own.LedgerVersion, upgradeInstruction)
 	}
 	if header.ClusterID != own.ClusterID {
 		return api.NewError(api.Invalid, "the peer belongs to the cluster %.32s, and %s to %s",
@@ -75,7 +75,7 @@ func (m peerMethod[Request, Response]) callPeer(
 	if err == nil {
 		err = s.checkPeerHeader(response.Header)
 	} else if errors.Is(err, multiplex.ErrUpgradeRefused) { // The first releases offer it only to workers.
-		err = api.NewError(api.Invalid, "the peer runs an earlier release (%v); %s", err, upgradeRemedy)
+		err = api.NewError(api.Invalid, "the peer runs an earlier release (%v); %s", err, upgradeInstruction)
 	}
 	if err != nil {
 		return body, fmt.Errorf("coordinator %s: %w", address, err)

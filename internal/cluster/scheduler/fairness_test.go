@@ -9,9 +9,9 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 )
 
-// countRivalGrants simulates the flood scenario with two one-slot workers, in steps of 100 ms. Each unit takes
+// countCompetingGrants simulates the flood scenario with two one-slot workers, in steps of 100 ms. Each unit takes
 // unitSteps and has one child. It returns the grants per developer before the probe's first.
-func countRivalGrants(t *testing.T, unitSteps int, isElection func(step int) bool) (map[string]int, bool) {
+func countCompetingGrants(t *testing.T, unitSteps int, isElection func(step int) bool) (map[string]int, bool) {
 	l := newTestLeader(t)
 	developers, grantCounts, endSteps := map[string]string{}, map[string]int{}, map[string]int{}
 	for index, developer := range []string{"ada", "bob", "cyd"} {
@@ -52,7 +52,7 @@ func TestFairnessAcrossElections(t *testing.T) {
 		"election every 10 s":   func(step int) bool { return step%100 == 0 },
 	} {
 		for _, unitSteps := range []int{3, 100} {
-			grantCounts, isProbeGranted := countRivalGrants(t, unitSteps, isElection)
+			grantCounts, isProbeGranted := countCompetingGrants(t, unitSteps, isElection)
 			if !isProbeGranted || max(grantCounts["ada"], grantCounts["bob"], grantCounts["cyd"]) > 1 {
 				t.Errorf("%s, units of %d ms: grants %v, probe granted within 300 s: %v", name, unitSteps*100, grantCounts, isProbeGranted)
 			}

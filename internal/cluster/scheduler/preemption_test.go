@@ -86,16 +86,16 @@ func (s *slotSimulation) countSlots(developer string) int {
 
 func TestSmallJobPassesHangingBuilds(t *testing.T) {
 	for _, workerCount := range []int{1, 2, 4} {
-		for _, rivalCount := range []int{1, 2, 4, 6} {
+		for _, competingJobCount := range []int{1, 2, 4, 6} {
 			s := newSlotSimulation(t, workerCount)
-			for index := range rivalCount {
+			for index := range competingJobCount {
 				s.submitJobs(fmt.Sprint("rival ", index), "night", 12, time.Hour)
 			}
-			s.runFor(time.Duration(rivalCount) * 3 * time.Second / time.Duration(workerCount)) // Each rival has had a turn.
+			s.runFor(time.Duration(competingJobCount) * 3 * time.Second / time.Duration(workerCount)) // Each rival has had a turn.
 			id := s.submitJobs("ada", "change", 1, simulationStep)
 			if s.runFor(shareTimeout); s.Ledger.IsPending(api.UnitID{JobID: id}) {
-				t.Errorf("with %d rivals on %d workers, the job has not started", rivalCount, workerCount)
-			} else if rivalCount <= workerCount {
+				t.Errorf("with %d rivals on %d workers, the job has not started", competingJobCount, workerCount)
+			} else if competingJobCount <= workerCount {
 				s.requireStatus(api.UnitID{JobID: id}, report.Complete, "")
 			}
 		}

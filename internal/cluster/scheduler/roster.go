@@ -11,8 +11,8 @@ import (
 
 // departure is the last view of a worker process that this leader no longer has, or has never heard from.
 type departure struct {
-	view    api.Worker
-	heardAt time.Duration
+	view          api.Worker
+	lastContactAt time.Duration
 }
 
 // inheritWorkers counts each worker of the ledger as departed, until it registers.
@@ -32,7 +32,7 @@ func (s *Scheduler) listWorkerChanges() (changes []api.Worker) {
 		w, departed := s.workersByName[name], s.departures[name]
 		if w != nil && w.incarnation != known.Incarnation ||
 			w == nil && (s.now > workerTimeout || departed.view.State == api.WorkerStopped) {
-			departed.view.Incarnation, departed.view.HeartbeatAge = known.Incarnation, s.now-departed.heardAt
+			departed.view.Incarnation, departed.view.HeartbeatAge = known.Incarnation, s.now-departed.lastContactAt
 			changes = append(changes, departed.view)
 		}
 	}
@@ -46,7 +46,7 @@ func (s *Scheduler) listWorkerChanges() (changes []api.Worker) {
 	}
 	maps.DeleteFunc(s.departures, func(name string, departed departure) bool {
 		_, isKnown := s.ledger.Workers[name]
-		return !isKnown && s.now-departed.heardAt >= absenceTimeout
+		return !isKnown && s.now-departed.lastContactAt >= absenceTimeout
 	})
 	return changes
 }

@@ -11,7 +11,7 @@ import (
 func (s *Scheduler) describeWorker(w *worker) api.Worker {
 	view := api.Worker{
 		Name: w.name, Address: w.address, State: api.WorkerActive, Fault: cmp.Or(w.reportedFault, w.suspensionCause), SlotCount: w.slotCount,
-		Running: []api.UnitID{}, IsDraining: s.ledger.Draining[w.name], BlobCount: len(w.blobs), HeartbeatAge: s.now - w.heardAt,
+		Running: []api.UnitID{}, IsDraining: s.ledger.Draining[w.name], BlobCount: len(w.blobs), HeartbeatAge: s.now - w.lastContactAt,
 		Incarnation: w.incarnation, EngineVersion: w.engine,
 	}
 	for _, l := range w.leases {

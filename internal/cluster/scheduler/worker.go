@@ -25,8 +25,8 @@ type worker struct {
 	// formerIncarnations has those of the latest processes of the same name before this one.
 	formerIncarnations []uint64
 	slotCount          int
-	heardAt            time.Duration
-	// isSilent means that heardAt is older than silenceTimeout.
+	lastContactAt      time.Duration
+	// isSilent means that lastContactAt is older than silenceTimeout.
 	isSilent bool
 
 	leases []*lease
@@ -73,7 +73,7 @@ func (s *Scheduler) updateWorker(state api.WorkerState) (w *worker, obsolete []a
 	if w, err = s.registerWorker(state); err != nil {
 		return nil, nil, err
 	}
-	w.heardAt, w.slotCount, w.freeScratchBytes = s.now, max(state.SlotCount, 1), state.FreeScratchBytes
+	w.lastContactAt, w.slotCount, w.freeScratchBytes = s.now, max(state.SlotCount, 1), state.FreeScratchBytes
 	s.setSilence(w, false)
 	for _, id := range state.Running {
 		u := s.findUnit(id)
@@ -129,7 +129,7 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 func (s *Scheduler) removeWorker(w *worker, state api.NodeState, cause string) {
 	view := s.describeWorker(w)
 	view.State, view.Fault = state, cause
-	s.departures[w.name] = departure{view, w.heardAt}
+	s.departures[w.name] = departure{view, w.lastContactAt}
 	s.engineCounts[w.engine]--
 	s.CancelRequest(w.request)
 	for len(w.leases) > 0 {
@@ -146,10 +146,10 @@ func (s *Scheduler) removeWorker(w *worker, state api.NodeState, cause string) {
 func (s *Scheduler) expireWorkers() {
 	var expired []*worker
 	for _, w := range s.workers {
-		if s.now-w.heardAt > workerTimeout {
+		if s.now-w.lastContactAt > workerTimeout {
 			expired = append(expired, w)
 		}
-		s.setSilence(w, s.now-w.heardAt > silenceTimeout)
+		s.setSilence(w, s.now-w.lastContactAt > silenceTimeout)
 		s.updateIdleness(w) // A suspension or a drain may have ended.
 	}
 	for _, w := range expired {

@@ -149,7 +149,7 @@ func (f *file) addWrite(c *call, isRepeated bool, sectorSize int64) {
 			if other.data == nil || other.call.getSender().dataTime <= c.Begin {
 				break
 			}
-			if other.differsFrom(c) && c.getSender().writesFirstSomewhere(other.call.getSender()) {
+			if other.differsFrom(c) && c.getSender().mayWriteFirst(other.call.getSender()) {
 				inverted = append(inverted, other)
 			}
 		}
@@ -167,9 +167,9 @@ func (e *extent) differsFrom(c *call) bool {
 	return start < end && !bytes.Equal(e.data[start-e.start:end-e.start], c.Data[start-c.Offset:end-c.Offset])
 }
 
-// writesFirstSomewhere reports whether a server has written the data of c before that of other. The trace does not
+// mayWriteFirst reports whether a server has written the data of c before that of other. The trace does not
 // say which sectors that server holds.
-func (c *call) writesFirstSomewhere(other *call) bool {
+func (c *call) mayWriteFirst(other *call) bool {
 	for server, time := range c.writeTimes {
 		if time < other.writeTimes[server] {
 			return true

@@ -26,8 +26,8 @@ type Runner struct {
 	builder *image.Builder
 	// explorationCost is the explore.Work of all second explorations and their explanations, divided by workPerCost.
 	explorationCost int64
-	// knowsPreimages means that the script's oracle has run on all first crashes.
-	knowsPreimages bool
+	// hasPreimages means that the script's oracle has run on all first crashes.
+	hasPreimages bool
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.

@@ -188,7 +188,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 		return
 	}
 	defer func() { s.pairWork += evaluation.MeasureWork() }()
-	s.result.RunCount, s.knowsPreimages = s.result.RunCount+evaluation.RunCount, true
+	s.result.RunCount, s.hasPreimages = s.result.RunCount+evaluation.RunCount, true
 	if s.result.HasDependentRanks = evaluation.HasDependentRanks; evaluation.HasDependentRanks {
 		return
 	}

@@ -159,12 +159,12 @@ func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err
 // A torn file can hold the checksum of data that only the first trace has. A script's oracle learns those preimages
 // from the first crashes.
 func (s *secondTrace) findFailures(runBudget int64) ([]explain.Category, int64, error) {
-	if r := s.runner; s.scenario.IsScriptRestart && !r.knowsPreimages {
+	if r := s.runner; s.scenario.IsScriptRestart && !r.hasPreimages {
 		program, options := task.Program{Recovery: r.program.Recovery, Oracle: s.scenario.oracle}, explore.Options{RunBudget: runBudget, SkipsLossSearch: true}
 		if _, err := explore.FindClasses(guard.NewTable(r.graph), program, options); err != nil {
 			return nil, 0, err
 		}
-		r.knowsPreimages = s.scenario.ranks == nil
+		r.hasPreimages = s.scenario.ranks == nil
 	}
 	return s.exploreCrashes(runBudget)
 }

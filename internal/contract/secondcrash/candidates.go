@@ -126,19 +126,19 @@ func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, i
 		if answer != guard.Satisfiable {
 			return pairs, answer == guard.Unsatisfiable
 		}
-		kept, cures := guard.True, []guard.Guard(nil)
+		kept, passingConditions := guard.True, []guard.Guard(nil)
 		for _, losesNothing := range lossless {
 			if !e.Table.Evaluate(losesNothing, pair) {
 				smaller, answer := e.findPair(failing, kept, losesNothing)
 				if answer != guard.Satisfiable {
-					cures = append(cures, losesNothing)
+					passingConditions = append(passingConditions, losesNothing)
 					continue
 				}
 				pair = smaller
 			}
 			kept = e.Table.And(kept, losesNothing)
 		}
-		pairs, failing = append(pairs, pair), e.Table.And(failing, e.Table.Or(cures...))
+		pairs, failing = append(pairs, pair), e.Table.And(failing, e.Table.Or(passingConditions...))
 	}
 }
 

@@ -16,8 +16,8 @@ func (c variableCounts) exceedsCounts(limits variableCounts) bool {
 
 // estimateCounts returns enough variables for a restart that repeats recorded twice. An evaluation that needs more is repeated.
 func estimateCounts(recorded *trace.Trace) variableCounts {
-	const spareStepCount, spareLossCount = 256, 2048
-	counts := variableCounts{spareStepCount, spareLossCount}
+	const reservedStepCount, reservedLossCount = 256, 2048
+	counts := variableCounts{reservedStepCount, reservedLossCount}
 	for index := range recorded.Calls {
 		counts.steps, counts.losses = counts.steps+2, counts.losses+2*(1+len(recorded.Calls[index].Data)/trace.PageSize)
 	}

@@ -35,7 +35,7 @@ func (s *Script) rejectMisnamedCheck() error {
 	})
 	for _, statement := range main.Stmts {
 		definition, isDefinition := statement.(*syntax.DefStmt)
-		if isDefinition && occurrenceCounts[definition.Name.Name] == 1 && resemblesCheck(definition) {
+		if isDefinition && occurrenceCounts[definition.Name.Name] == 1 && isSimilarToCheck(definition) {
 			return fmt.Errorf("%s: %s is never called, and the script has no check; rename it to def check(io), or remove it",
 				FormatSource(definition.Def), definition.Name.Name)
 		}
@@ -43,7 +43,7 @@ func (s *Script) rejectMisnamedCheck() error {
 	return nil
 }
 
-func resemblesCheck(definition *syntax.DefStmt) bool {
+func isSimilarToCheck(definition *syntax.DefStmt) bool {
 	name := definition.Name.Name
 	if len(definition.Params) != 1 || slices.Contains(entryPointNames, name) {
 		return checkNamePattern.FindString(name) == name

@@ -11,8 +11,8 @@ import (
 type entryKind uint8
 
 const (
-	// vacantEntry is a name that was in use. Its reuse differs from that of a new name.
-	vacantEntry entryKind = iota
+	// freedEntry is a name that was in use. Its reuse differs from that of a new name.
+	freedEntry entryKind = iota
 	fileEntry
 	directoryEntry
 )
@@ -62,14 +62,14 @@ func (s nameState) findEntry(entryPath string) int {
 }
 
 func (s nameState) isEmpty(directory string) bool {
-	return !slices.ContainsFunc(s.entries, func(e entry) bool { return e.kind != vacantEntry && e.path != directory && isWithin(e.path, directory) })
+	return !slices.ContainsFunc(s.entries, func(e entry) bool { return e.kind != freedEntry && e.path != directory && isWithin(e.path, directory) })
 }
 
 // listFreePaths returns the vacant names, and one unused name per directory.
 func (s nameState) listFreePaths() (paths []string) {
 	for _, e := range s.entries {
 		switch e.kind {
-		case vacantEntry:
+		case freedEntry:
 			paths = append(paths, e.path)
 		case directoryEntry:
 			if index := slices.IndexFunc(*s.names, func(name string) bool { return s.findEntry(path.Join(e.path, name)) < 0 }); index >= 0 {
@@ -115,7 +115,7 @@ func (s nameState) listOperations() (operations []operation) {
 	}
 	isInitial := slices.Equal(s.entries, newNameState(nil).entries)
 	for index, e := range s.entries {
-		if e.kind == vacantEntry || isInitial && e.path == symmetricPath {
+		if e.kind == freedEntry || isInitial && e.path == symmetricPath {
 			continue
 		}
 		removeEntry, syncEntry := func() state { return s.replaceEntry(entry{path: e.path}) }, func() state { return s.setDirty(index, false) }

@@ -56,10 +56,10 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 // Two syncs commute, and writes are not held for other writes.
 func isOrderedByBarriers(log *capture.Log, index int) bool {
 	step := log.Steps[index]
-	canOvertake := func(other capture.Step) bool {
+	canBeReordered := func(other capture.Step) bool {
 		commutes := other.IsPureSync && step.IsPureSync || step.Op == trace.Write && other.Op == trace.Write
 		return other.Task != step.Task && !commutes && (!other.IsLauncher || other.Op != trace.Mark) &&
 			(other.Launcher != step.Launcher || other.PassedBarrierCount <= step.EnteredBarrierCount)
 	}
-	return step.Launcher != "" && !slices.ContainsFunc(log.Steps[index:], canOvertake) && !slices.ContainsFunc(log.RankOutputs, canOvertake)
+	return step.Launcher != "" && !slices.ContainsFunc(log.Steps[index:], canBeReordered) && !slices.ContainsFunc(log.RankOutputs, canBeReordered)
 }

@@ -52,15 +52,15 @@ func (r *recording) buildHistory(e *execution) (_ *sdktrace.History, err error) 
 	if b.disks, err = newDisks(e.roots, r.setup); err == nil {
 		err = b.addSetup(r.setup)
 	}
-	// overtakenSyncs holds their indexes, by that of the first operation that has returned during each.
-	overtakenSyncs, finishers := map[int][]int{}, map[int]func(){}
+	// reorderedSyncs holds their indexes, by that of the first operation that has returned during each.
+	reorderedSyncs, finishers := map[int][]int{}, map[int]func(){}
 	for index, o := range e.operations {
 		if start := index - int(o.Event.ConcurrentCount); start < index {
-			overtakenSyncs[start] = append(overtakenSyncs[start], index)
+			reorderedSyncs[start] = append(reorderedSyncs[start], index)
 		}
 	}
 	for index := 0; err == nil && index < len(e.operations); index++ {
-		for _, syncIndex := range overtakenSyncs[index] {
+		for _, syncIndex := range reorderedSyncs[index] {
 			if finishers[syncIndex], err = b.beginSync(e.operations[syncIndex], e.operations[index:syncIndex]); err != nil {
 				return nil, err
 			}

@@ -92,7 +92,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	}
 	for plans := t.listInitialPlans(); len(plans) > 0; {
 		var nextPlans []capture.Plan
-		var overtakers []int
+		var reorderedSteps []int
 		for index, log := range t.repeatInParallel(ctx, plans) {
 			hasDiverged, err := t.addRerun(ctx, log)
 			if err != nil {
@@ -101,13 +101,13 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 			if rest := t.applyHolds(plans[index].StepIndexes, log.Holds, hasDiverged); hasDiverged {
 				nextPlans = append(nextPlans, dividePlan(rest, 2)...)
 			} else {
-				overtakers = append(overtakers, rest...)
+				reorderedSteps = append(reorderedSteps, rest...)
 			}
 		}
-		syncs, changes := t.separateSyncs(slices.Sorted(slices.Values(overtakers)))
+		syncs, changes := t.separateSyncs(slices.Sorted(slices.Values(reorderedSteps)))
 		plans = slices.Concat(t.separateTasks(syncs), nextPlans, t.separateTasks(changes))
 	}
-	slices.SortStableFunc(t.directedPlans, func(a, b capture.Plan) int { return a.OvertakeLimit - b.OvertakeLimit })
+	slices.SortStableFunc(t.directedPlans, func(a, b capture.Plan) int { return a.ReorderedLimit - b.ReorderedLimit })
 	for _, log := range t.repeatInParallel(ctx, t.directedPlans) {
 		if _, err := t.addRerun(ctx, log); err != nil {
 			return err
@@ -206,8 +206,8 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 	}
 	if hasDiverged {
 		holds, t.isConcurrent = holds[:1], true
-		for index := range min(holds[0].OvertakeCount, t.MaxRerunCount) {
-			plan := capture.Plan{StepIndexes: []int{holds[0].StepIndex}, OvertakeLimit: index + 1}
+		for index := range min(holds[0].ReorderedCount, t.MaxRerunCount) {
+			plan := capture.Plan{StepIndexes: []int{holds[0].StepIndex}, ReorderedLimit: index + 1}
 			t.directedPlans = append(t.directedPlans, plan)
 		}
 	}
@@ -311,7 +311,7 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 
 // describeHolds names the hold of a rerun that most calls have overtaken.
 func (t *orderingTest) describeHolds(holds []capture.Hold) string {
-	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.OvertakeCount - b.OvertakeCount })
+	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.ReorderedCount - b.ReorderedCount })
 	step := t.baseline.Steps[hold.StepIndex]
 	const format = "%v of %s by task %s" + trace.HeldCallSuffix
 	return fmt.Sprintf(format, step.Op, t.request.LocatePath(step.Path).Path, step.Task)

@@ -20,7 +20,7 @@ import (
 // racingJobs makes any script concurrent, so that it has a rerun.
 const racingJobs = "; mkdir a/x & sleep 0.1; mkdir b/y; wait"
 
-func TestLineOvertakesAHeldSyncBehindAnyFilter(t *testing.T) {
+func TestLineIsReorderedBeforeAHeldSyncWithAnyFilter(t *testing.T) {
 	t.Parallel()
 	testutil.RequirePrograms(t, "cc")
 	const reader = `import sys, threading, time
@@ -182,7 +182,7 @@ func TestCandidatesAgreeWithAnEnumerationOfAllPairs(t *testing.T) {
 	}
 }
 
-func TestChangeOnOneServerIsOvertakenWithoutAWait(t *testing.T) {
+func TestChangeOnOneServerIsReorderedWithoutAWait(t *testing.T) {
 	t.Parallel()
 	for script, expected := range map[string]string{
 		"(printf a >a/f &); until sleep 0.5; [ -e a/f ]; do :; done; mkdir a/done": "create /f; mkdir /done; write /f 0 a",

@@ -105,11 +105,11 @@ func (u *classUnit) explainClasses(table *guard.Table, classes explore.Result, s
 			Kind: causePrecision, Text: "an ordering may be imprecise: its witness lies among unexplorable states and was not fully shrunk",
 		})
 	}
-	return explanation, u.rejectScriptMistake(explanation)
+	return explanation, u.rejectScriptError(explanation)
 }
 
-// rejectScriptMistake returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
-func (u *classUnit) rejectScriptMistake(explanation *explain.Explanation) error {
+// rejectScriptError returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.
+func (u *classUnit) rejectScriptError(explanation *explain.Explanation) error {
 	if u.graph.Trace.Execution.Index > 0 || len(explanation.ListFindings()) == 0 {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (u *classUnit) rejectScriptMistake(explanation *explain.Explanation) error 
 		return nil
 	}
 	verdict, err := u.replayImage(protocol.ReplayRequest{Set: uncrashed})
-	if message := finding.DescribeScriptMistake(verdict.Failures); message != "" {
+	if message := finding.DescribeScriptError(verdict.Failures); message != "" {
 		return &protocol.TargetError{Message: message}
 	}
 	return err

@@ -90,10 +90,10 @@ func (r Runner) executeInEnvironment(
 	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
 		return job.Result{}, err
 	}
-	var isBystander atomic.Bool
-	go monitorSpace(ctx, cancel, environment, &isBystander)
+	var isMinorDiskUser atomic.Bool
+	go monitorSpace(ctx, cancel, environment, &isMinorDiskUser)
 	result, err = r.Executor(ctx, spec, unit, environment)
-	if err != nil && isBystander.Load() {
+	if err != nil && isMinorDiskUser.Load() {
 		err = fmt.Errorf("%w: %w", ErrEnvironment, err)
 	}
 	// Submitted code may have reported a failed write as a verdict.

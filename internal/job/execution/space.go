@@ -17,13 +17,13 @@ const (
 	// for half of that. So the largest consumer stops first, even among the units of several processes.
 	maximumFullPeriod = 4 * time.Second
 	halfPeriodBytes   = 4 << 20
-	// maximumBystanderBytes is the size from which a unit counts as a cause of a full file system.
-	maximumBystanderBytes = 8 << 20
+	// maximumMinorUsageBytes is the size from which a unit counts as a cause of a full file system.
+	maximumMinorUsageBytes = 8 << 20
 )
 
 // monitorSpace cancels a unit whose scratch directory stays full, since it would keep all other units from running.
-// It sets isBystander if the file system became free again while the unit had few files. It returns when ctx ends.
-func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, environment *Environment, isBystander *atomic.Bool) {
+// It sets isMinorDiskUser if the file system became free again while the unit had few files. It returns when ctx ends.
+func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, environment *Environment, isMinorDiskUser *atomic.Bool) {
 	var fullSince time.Time
 	var usedBytes int64
 	for ticks := time.Tick(spacePollInterval); ; {
@@ -35,7 +35,7 @@ func monitorSpace(ctx context.Context, cancel context.CancelCauseFunc, environme
 		err := job.CheckScratchSpace(environment.scratchDirectory)
 		if !errors.Is(err, job.ErrScratchFull) {
 			if !fullSince.IsZero() {
-				isBystander.Store(usedBytes < maximumBystanderBytes)
+				isMinorDiskUser.Store(usedBytes < maximumMinorUsageBytes)
 			}
 			fullSince = time.Time{}
 			continue

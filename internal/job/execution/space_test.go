@@ -49,7 +49,7 @@ func TestOnlyTheUnitThatFillsTheScratchDirectoryIsStopped(t *testing.T) {
 		return err
 	}
 	var writerError error
-	bystanderError := execute(func(context.Context, string) error {
+	concurrentUnitError := execute(func(context.Context, string) error {
 		writerError = execute(func(ctx context.Context, directory string) error {
 			_ = os.WriteFile(filepath.Join(directory, "debug.log"), make([]byte, 100<<20), 0o600)
 			<-ctx.Done()
@@ -57,7 +57,7 @@ func TestOnlyTheUnitThatFillsTheScratchDirectoryIsStopped(t *testing.T) {
 		})
 		return nil
 	})
-	if !errors.Is(writerError, job.ErrScratchFull) || errors.Is(writerError, ErrEnvironment) || bystanderError != nil {
-		t.Errorf("the writer ended with %v and the other unit with %v, expected only the writer's ErrScratchFull", writerError, bystanderError)
+	if !errors.Is(writerError, job.ErrScratchFull) || errors.Is(writerError, ErrEnvironment) || concurrentUnitError != nil {
+		t.Errorf("the writer ended with %v and the other unit with %v, expected only the writer's ErrScratchFull", writerError, concurrentUnitError)
 	}
 }

@@ -161,7 +161,7 @@ func (s *search) listObstacles(trial Trial) []Defect {
 // growChanges adds to changes, whose trial is current, until no obstacle is left.
 func (s *search) growChanges(changes []Change, current Trial) solution {
 	var rejected []Change
-	isCautious := false // After a rejected trial, one change is added at a time, to tell which one is invalid.
+	addsSingleChanges := false // After a rejected trial, one change is added at a time, to tell which one is invalid.
 	for range maximumGrowthCount {
 		var requirements []Requirement
 		for _, obstacle := range s.listObstacles(current) {
@@ -177,7 +177,7 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		if len(added) == 0 {
 			return s.concludeGrowth(changes, current, len(rejected))
 		}
-		if isCautious {
+		if addsSingleChanges {
 			added = added[:1]
 		}
 		trial, hasRun := s.findTrial(slices.Concat(changes, added), false)
@@ -189,7 +189,7 @@ func (s *search) growChanges(changes []Change, current Trial) solution {
 		case !hasRun:
 			return solution{failure: exhaustedAdvice}
 		case trial.IsRejected && len(added) > 1:
-			isCautious = true
+			addsSingleChanges = true
 		case trial.IsRejected:
 			rejected = append(rejected, added...)
 		case len(s.listObstacles(trial)) == 0:

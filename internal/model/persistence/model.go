@@ -43,9 +43,9 @@ type model struct {
 	// exposesStaleData lets the allocation of a sector persist without its data, and new data
 	// overwrite a freed sector before the call that freed it persists.
 	exposesStaleData bool
-	// resurrectsNames keeps a directory sync from forcing the removal of a name that link made, and
+	// restoresRemovedNames keeps a directory sync from forcing the removal of a name that link made, and
 	// lets the removal of a reused name restore the inode that the name had before.
-	resurrectsNames bool
+	restoresRemovedNames bool
 	// defersDiscard lets the size of a truncate persist without the removal of the bytes beyond it.
 	defersDiscard bool
 	syncedNames   nameSyncMode
@@ -56,7 +56,7 @@ var models = []model{
 	{name: "ext4-ordered", ordersMetadata: true, syncedNames: allNames},
 	{name: "ext4-journal", journalsData: true, syncedNames: allNames},
 	{name: "ext4-writeback", ordersMetadata: true, syncedNames: allNames, exposesStaleData: true},
-	{name: "btrfs", syncedNames: currentNames, resurrectsNames: true, defersDiscard: true, rename: linkThenUnlink},
+	{name: "btrfs", syncedNames: currentNames, restoresRemovedNames: true, defersDiscard: true, rename: linkThenUnlink},
 	{name: "unordered"},
 	{name: "posix", exposesStaleData: true, rename: independentEntries},
 }

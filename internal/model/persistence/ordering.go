@@ -277,7 +277,7 @@ func (o *orderer) orderName(node Node, model *model) {
 		if !slices.Contains(g.predecessors[start:], previous) {
 			o.addEdge(previous)
 		}
-		if model.resurrectsNames && previous != 0 && effect.Child == 0 && g.getOp(previous) == trace.Link {
+		if model.restoresRemovedNames && previous != 0 && effect.Child == 0 && g.getOp(previous) == trace.Link {
 			operation.removesLink = true
 		}
 		latest = max(latest, previous)

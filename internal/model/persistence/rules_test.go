@@ -100,7 +100,7 @@ func (r *ruleSet) isForced(a, sync Node) bool {
 		return forced.inode == inode && pageOffset < call.Offset+call.Length && call.Offset < pageOffset+trace.PageSize
 	case forced.kind != entryOperation:
 		return forced.inode == inode && (syncsMetadata || forced.kind != attributeOperation)
-	case r.models[call.Process].resurrectsNames && r.removesLink(a):
+	case r.models[call.Process].restoresRemovedNames && r.removesLink(a):
 		return false
 	case slices.ContainsFunc(g.GetEffects(a), func(effect Effect) bool { return effect.Inode == inode }):
 		return true

@@ -217,7 +217,7 @@ func (s *splitter) splitEvent(event *trace.Event) error {
 	}
 	inode, model := operands.Inode, s.models[event.Process]
 	s.addNode(operation{inode: inode})
-	if model.resurrectsNames {
+	if model.restoresRemovedNames {
 		defer s.updateFormerEntries(event, operands)
 	}
 	if model.exposesStaleData {

@@ -3,6 +3,8 @@ package assumption
 import (
 	"regexp"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/base/numbered"
 )
 
 // Selection has the ascending indexes of the operations that each side of one rule selects.
@@ -45,7 +47,7 @@ func (r Rules) SelectOperations(operations []Operation, isInRestart bool) (selec
 }
 
 // numbersPattern matches a number, or a result of formatNumbers.
-var numbersPattern = regexp.MustCompile(`\{\d[\d.,]*\}|\d+`)
+var numbersPattern = regexp.MustCompile(`\{\d[\d.,]*\}|` + numbered.Pattern)
 
 // CopyRestartRules returns the rules of restart in texts for all operations that differ from theirs only in numbers.
 func CopyRestartRules(texts []string, operations []Operation) []string {

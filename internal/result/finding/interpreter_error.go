@@ -18,9 +18,9 @@ func GetUncrashedState(g *persistence.Graph) persistence.Set {
 	return all
 }
 
-// DescribeScriptMistake returns the error of a job whose first execution has failures in its uncrashed state, or ""
+// DescribeScriptError returns the error of a job whose first execution has failures in its uncrashed state, or ""
 // if those are findings. Callbacks also run where an earlier assertion has failed, so all must be interpreter errors.
-func DescribeScriptMistake(failures []task.Failure) string {
+func DescribeScriptError(failures []task.Failure) string {
 	if len(failures) == 0 || slices.ContainsFunc(failures, func(f task.Failure) bool { return !f.IsInterpreterError }) {
 		return ""
 	}

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // variablePart matches what differs between the ranks, steps and runs of one program: hashes with
 // their fan-out directory, UUIDs and numbers.
-var variablePart = regexp.MustCompile(`(?:\b[0-9a-f]{2}/)?\b[0-9a-f]{8,}(?:-[0-9a-f]{4,})*\b|\d+`)
+var variablePart = regexp.MustCompile(`(?:\b[0-9a-f]{2}/)?\b[0-9a-f]{8,}(?:-[0-9a-f]{4,})*\b|` + numbered.Pattern)
 
 // fortranUnitPrefix precedes a unit number, which identifies the purpose of a file and not a rank or a step.
 const fortranUnitPrefix = "fort."

@@ -28,8 +28,8 @@ type call struct {
 	// startRecordCount is that length when its hold or its execution began, or 0. It includes the step that was active
 	// at the entry, whose effect the task may have seen.
 	startRecordCount int
-	// isOvertaking is whether the call counts in a Hold.OvertakeCount.
-	isOvertaking bool
+	// isReordered is whether the call counts in a Hold.ReorderedCount.
+	isReordered bool
 
 	// decode sets the other fields. step.Op is 0 unless the call is a step. handleResult, if not nil, runs on success.
 	step         Step

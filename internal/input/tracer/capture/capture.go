@@ -57,8 +57,8 @@ type Rerun struct {
 type Plan struct {
 	// StepIndexes are sorted indexes of Rerun.Baseline.
 	StepIndexes []int
-	// OvertakeLimit, unless 0, ends a hold after that many calls of other tasks.
-	OvertakeLimit int
+	// ReorderedLimit, unless 0, ends a hold after that many calls of other tasks.
+	ReorderedLimit int
 }
 
 // Step is a call that can change a traced directory or prints, whatever its result.
@@ -90,8 +90,8 @@ type Step struct {
 // Hold is the result of holding the call of one baseline step.
 type Hold struct {
 	StepIndex int
-	// OvertakeCount counts the baseline steps that other tasks have made meanwhile.
-	OvertakeCount int
+	// ReorderedCount counts the baseline steps that other tasks have made meanwhile.
+	ReorderedCount int
 	// IsAwaited is Step.IsAwaited at the end of a hold that no call has overtaken.
 	IsAwaited bool
 }

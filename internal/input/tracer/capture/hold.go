@@ -50,8 +50,8 @@ func (h *holder) admitCall(c *call) bool {
 	}
 	h.stepTimes[task], h.hasEndTime = h.clock.time, false
 	if h.heldCall != nil {
-		h.result.OvertakeCount++
-		c.isOvertaking = true
+		h.result.ReorderedCount++
+		c.isReordered = true
 	} else if _, isPlanned := slices.BinarySearch(h.StepIndexes, index); isPlanned {
 		h.heldCall, h.result = c, Hold{StepIndex: index}
 	}
@@ -61,7 +61,7 @@ func (h *holder) admitCall(c *call) bool {
 // hasExpired reports whether the other tasks have had enough time to overtake h.heldCall.
 func (h *holder) hasExpired(tasks map[int]*task) bool {
 	for _, other := range tasks {
-		if other.pendingCall != nil && other.pendingCall.isOvertaking {
+		if other.pendingCall != nil && other.pendingCall.isReordered {
 			return false
 		}
 	}
@@ -77,7 +77,7 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 // the baseline.
 func (h *holder) computeEndTime() time.Duration {
 	gaps, endTime := h.measureGaps(h.result.StepIndex), h.clock.time
-	if len(gaps) == 0 || h.OvertakeLimit > 0 && h.result.OvertakeCount >= h.OvertakeLimit {
+	if len(gaps) == 0 || h.ReorderedLimit > 0 && h.result.ReorderedCount >= h.ReorderedLimit {
 		return endTime
 	}
 	for task, gap := range gaps {
@@ -98,7 +98,7 @@ func (t *tracer) updateHold(isIdle bool) {
 		if state == runnableState && !h.hasExpired(t.tasks) {
 			return
 		}
-		h.result.IsAwaited = state == awaitingState && h.result.OvertakeCount == 0 && !t.hasPeers(h.heldCall.task)
+		h.result.IsAwaited = state == awaitingState && h.result.ReorderedCount == 0 && !t.hasPeers(h.heldCall.task)
 		t.summary.Holds = append(t.summary.Holds, h.result)
 	}
 	t.queuedCalls, h.heldCall = append(t.queuedCalls, h.heldCall), nil
