@@ -2,7 +2,7 @@ package oracle
 
 import "fmt"
 
-// contract selects the calls that make earlier calls durable. See docs/verdicts.md.
+// contract selects the calls that make earlier calls durable. See docs/contracts.md.
 type contract string
 
 const (

@@ -15,7 +15,7 @@ import (
 	"lakemoor.example/crashcut/test/reference"
 )
 
-// This file reads the contract of docs/verdicts.md naively: it takes a snapshot of the whole
+// This file reads the contract of docs/contracts.md naively: it takes a snapshot of the whole
 // recovered file system, and tries every order of the calls on each byte, size and name.
 
 type entryName struct {
