@@ -77,6 +77,20 @@ func TestErrorHandlerIsEvaluated(t *testing.T) {
 	w.requireText(w.runCommand(1, "check", "typo.star", "--faults", "io-error").stdout, "[application] script error if write fails", "typo.star:4")
 }
 
+// A sync without changes once made a metadata server forget that the local directory was new.
+func TestDirectoryWhoseFirstEntryHasFailedIsSyncedLater(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("empty.star", `
+def setup(io):
+    io.mkdir("/a")
+
+def run(io, rank):
+    io.attempt(io.mkdir, "/a/b")
+    io.fsync_dir("/a")
+`)
+	w.runCommand(0, "check", "empty.star", "--faults", "io-error", "--metadata-model", "unordered")
+}
+
 func TestPollOutlastsTheRestartableServers(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("poll.star", `
