@@ -2,6 +2,7 @@ package suite
 
 import (
 	"math/rand/v2"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,19 +21,22 @@ type chainState struct {
 	nameState
 	// recentPaths holds the quoted paths of the last call that changed something, without their closing quotes.
 	recentPaths []string
+	// offersParents adds the calls that remove or rename the directory of a recent path.
+	offersParents bool
 }
 
 func (s chainState) listOperations() (operations []operation) {
 	for _, candidate := range s.nameState.listOperations() {
 		isNamed := func(recent string) bool {
-			return strings.Contains(candidate.statement, recent+`"`) || strings.Contains(candidate.statement, recent+"/")
+			return strings.Contains(candidate.statement, recent+`"`) || strings.Contains(candidate.statement, recent+"/") ||
+				s.offersParents && strings.Contains(candidate.statement, "("+path.Dir(recent)+`"`)
 		}
 		isSync := strings.HasPrefix(candidate.statement, "io.fsync_dir")
 		if len(s.recentPaths) > 0 && !isSync && !slices.ContainsFunc(s.recentPaths, isNamed) {
 			continue
 		}
 		operations = append(operations, operation{candidate.statement, func() state {
-			result := chainState{candidate.getResult().(nameState), s.recentPaths}
+			result := chainState{candidate.getResult().(nameState), s.recentPaths, s.offersParents}
 			if !isSync {
 				result.recentPaths = quotedPath.FindAllString(candidate.statement, -1)
 			}

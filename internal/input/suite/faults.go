@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,11 @@ const retryFunction = `
 def retry_call(io, function, *arguments):
     if io.attempt(function, *arguments):
         io.attempt(function, *arguments)
+
+def replace_handle(io, file, open_file):
+    files = [file]
+    io.attempt(lambda: files.append(open_file()))
+    return files[-1]
 `
 
 var faultSuites = map[string]func() Suite{
@@ -36,21 +42,26 @@ func listQuickFaultFamilies() []Family {
 	return []Family{
 		newFaultFamily("faults", newFaultScriptFamily(false), trace.DefaultModel), // The library's crash states there are among those on unordered.
 		newFaultFamily("faults-unordered", newFaultScriptFamily(true), "unordered"),
-		newFaultFamily("faults-data1", addRetries(newDataFamily(1)), models...),
-		newFaultFamily("faults-names1", addRetries(newNameFamily(1)), models...),
+		newFaultFamily("faults-data1", continueAfterErrors(newDataFamily(1), 1), models...),
+		newFaultFamily("faults-names1", continueAfterErrors(newNameFamily(1), 1), models...),
+		sampleFaults(newDependentFamily("data-sequences", 600, drawDataStart, 1), 16, 1, models...),
+		sampleFaults(newDependentFamily("name-sequences", 600, drawNameStart, 1), 16, 1, weakMetadataModels...),
+		sampleFaults(newDependentFamily("data-races", 300, drawDataStart, 2), 16, 1, models...),
+		sampleFaults(newDependentFamily("name-races", 300, drawNameStart, 2), 16, 1, weakMetadataModels...),
+		sampleFaults(newCheckpointFamily(), 8, 1, weakMetadataModels...),
 	}
 }
 
 func listFurtherFaultFamilies() (families []Family) {
 	models := persistence.GetModelNames()
 	for _, model := range models {
-		for _, family := range []Family{newFaultScriptFamily(true), addRetries(newDataFamily(1)), addRetries(newNameFamily(1))} {
+		for _, family := range []Family{newFaultScriptFamily(true), continueAfterErrors(newDataFamily(1), 1), continueAfterErrors(newNameFamily(1), 1)} {
 			families = append(families, newFaultFamily(fmt.Sprintf("faults-%s-%s", family.Name, model), family, model))
 		}
 	}
 	return append(families,
-		newFaultFamily("faults-data2", addRetries(newDataFamily(2)), models...),
-		newFaultFamily("faults-names2", addRetries(newNameFamily(2)), models...),
+		newFaultFamily("faults-data2", continueAfterErrors(newDataFamily(2), 1), models...),
+		newFaultFamily("faults-names2", continueAfterErrors(newNameFamily(2), 1), models...),
 		newFaultFamily("faults-data-race11", newDataRaceFamily(1, 1), models...),
 		newFaultFamily("faults-names-race11", newNameRaceFamily(1, 1), models...),
 	)
@@ -74,21 +85,40 @@ func newFaultScriptFamily(hasCheckpoints bool) Family {
 	}}
 }
 
-// addRetries returns family with retry_call around each statement of run that assigns nothing.
-func addRetries(family Family) Family {
+// clientCall matches a statement that calls the file system and assigns nothing, with what precedes it.
+var clientCall = regexp.MustCompile(`(    |== \d: |; )((?:io\.|write_file\()[^;\n]*)`)
+
+// reopeningCall matches a later assignment of a handle. Another rank can have renamed its file.
+var reopeningCall = regexp.MustCompile(`([:;] file = )(io\.[^;\n]*)`)
+
+// continueAfterErrors returns family with ranks that catch the error of each call. They repeat a failed sync, and any other
+// call in one of retryPeriod cases.
+func continueAfterErrors(family Family, retryPeriod int) Family {
 	build := family.build
 	family.build = func(index int, random *rand.Rand) Workload {
-		const header = "def run(io, rank):\n"
 		workload := build(index, random)
-		before, body, _ := strings.Cut(workload.Script, header)
-		statements := slices.Collect(strings.Lines(strings.ReplaceAll(body, "); ", ")\n    ")))
-		for index, statement := range statements {
-			if function, arguments, _ := strings.Cut(strings.TrimSpace(statement), "("); !strings.Contains(function, "=") {
-				statements[index] = fmt.Sprintf("    retry_call(io, %s, %s\n", function, arguments)
+		before, body, _ := strings.Cut(workload.Script, "def run")
+		body = reopeningCall.ReplaceAllString(body, "${1}replace_handle(io, file, lambda: $2)")
+		workload.Script = before + "def run" + clientCall.ReplaceAllStringFunc(body, func(statement string) string {
+			isCollective := strings.Contains(statement, "io.barrier") || strings.Contains(statement, "io.attempt")
+			if !isCollective && (strings.Contains(statement, "io.fsync") || random.IntN(retryPeriod) == 0) {
+				return clientCall.ReplaceAllString(statement, "${1}retry_call(io, lambda: $2)")
 			}
-		}
-		workload.Script = before + header + strings.Join(statements, "")
+			return clientCall.ReplaceAllString(statement, "${1}io.attempt(lambda: $2)")
+		})
 		return workload
 	}
 	return family
+}
+
+// sampleFaults returns family on models in turn, with sampleSize of the faults of each workload.
+func sampleFaults(family Family, sampleSize, rangeLength int, models ...string) Family {
+	sampled := newFaultFamily("faults-"+family.Name, continueAfterErrors(family, 2), models...)
+	build := sampled.build
+	sampled.RangeLength, sampled.build = rangeLength, func(index int, random *rand.Rand) Workload {
+		workload := build(index, random)
+		workload.FaultSampleSize = sampleSize
+		return workload
+	}
+	return sampled
 }

@@ -63,7 +63,13 @@ func (s *sequenceSet) getStatements(index int, random *rand.Rand) []string {
 
 // drawStatements returns a random sequence, followed by its final syncs. Each kind of call is equally likely,
 // however many arguments it can take.
-func drawStatements(current state, length int, random *rand.Rand) (statements []string) {
+func drawStatements(start state, length int, random *rand.Rand) []string {
+	statements, final := drawCalls(start, length, random)
+	return append(statements, shuffleFinalSyncs(final, random)...)
+}
+
+// drawCalls is drawStatements without the syncs. It also returns the final state.
+func drawCalls(current state, length int, random *rand.Rand) (statements []string, _ state) {
 	for range length {
 		var names []string
 		operations := map[string][]operation{}
@@ -77,7 +83,7 @@ func drawStatements(current state, length int, random *rand.Rand) (statements []
 		next := drawElement(random, operations[drawElement(random, names...)]...)
 		statements, current = append(statements, next.statement), next.getResult()
 	}
-	return append(statements, shuffleFinalSyncs(current, random)...)
+	return statements, current
 }
 
 // shuffleFinalSyncs varies the order, because on a journaling file system the first sync hides a fault in the others.

@@ -29,6 +29,8 @@ type Workload struct {
 	Name, Script string
 	Disks
 	Seed uint64
+	// FaultSampleSize, unless 0, limits a workload with faults to that many, which depend on Seed.
+	FaultSampleSize int
 }
 
 // GetSource returns the script and its seed.

@@ -128,7 +128,7 @@ func (a faultArguments) buildRequest(
 		workload = suite.GetFaultSuite(spec.Options.Suite).GetWorkload(a.Workloads.Start)
 		workload = workload.ReplaceModels(spec.Options.SuiteMetadataModel, spec.Options.SuiteStorageModel)
 		workload.Script = strings.Replace(workload.Script, "\n", " --faults "+strings.Join(request.Kinds, ",")+"\n", 1)
-		request.Workload, request.Servers = workload.GetSource(), workload.ListServers()
+		request.Workload, request.Servers, request.SampleSize = workload.GetSource(), workload.ListServers(), workload.FaultSampleSize
 		return workload, request, nil
 	}
 	tracePath, err := environment.GetBlobPath(ctx, a.Trace)

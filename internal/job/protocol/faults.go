@@ -6,6 +6,8 @@ import "math/big"
 type FaultRequest struct {
 	ScreenRequest
 	Kinds []string
+	// SampleSize, unless 0, replaces the list of faults by a sample.
+	SampleSize int
 	// Start and End delimit the range. End 0 stands for all faults, and the baseline.
 	Start, End int
 }
