@@ -40,6 +40,8 @@ type faultInjector struct {
 	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
 	exchangeLimit    int
 	pauseDescription string
+	// failedClientCall is the outermost one in which a disk call has failed.
+	failedClientCall int32
 }
 
 // searchFaults calls search with a function that records job in this process. payloads is nil unless the job has run before.

@@ -16,16 +16,20 @@ type errorInjector func(call *faults.DiskCall) (faults.Effect, error)
 func (r *recorder) newErrorInjector(server int) errorInjector {
 	return func(call *faults.DiskCall) (faults.Effect, error) {
 		f := r.fault
-		if r.isSetup || f.isInNextJob || f.hasHappened {
+		if r.isSetup || f.isInNextJob {
 			return faults.WholeEffect, nil
 		}
-		call.Server, call.SectorSize = server, r.endpoints[server].SectorSize
+		traced := r.endpoints[server].inProcess
+		if call.Server, call.SectorSize = server, r.endpoints[server].SectorSize; f.hasHappened {
+			return r.repeatError(call, r.getTask(traced.current.id).call)
+		}
 		f.execution.DiskCalls = append(f.execution.DiskCalls, *call)
 		if !r.isFaultPending(faults.IOError, server) || len(f.execution.DiskCalls) != f.Position+1 {
 			return faults.WholeEffect, nil
 		}
-		traced := r.endpoints[server].inProcess
-		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), r.getTask(traced.current.id).call)
+		clientCall := r.getTask(traced.current.id).call
+		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), clientCall)
+		f.failedClientCall = r.findOutermostCall(clientCall)
 		mark := diskEvent{Op: trace.Mark, Offset: trace.FaultOffset, Name: trace.DiskError, Data: []byte(description), Site: findDiskCaller()}
 		events, effect := []diskEvent{mark}, f.Effect
 		if effect == faults.DroppedPages || effect == faults.CleanPages {
@@ -34,6 +38,26 @@ func (r *recorder) newErrorInjector(server int) errorInjector {
 		traced.addAction(serverAction{Kind: diskAction, Events: events})
 		return effect, disk.WrapError("access", call.Path, f.Errno)
 	}
+}
+
+// repeatError is the errorInjector after the fault. It notes or fails a retry of the failed disk call.
+func (r *recorder) repeatError(call *faults.DiskCall, clientCall int32) (faults.Effect, error) {
+	f := r.fault
+	if f.Kind != faults.IOError || f.Effect != faults.NoEffect || f.hasRestarted || *call != f.execution.DiskCalls[f.Position] ||
+		r.findOutermostCall(clientCall) != f.failedClientCall {
+		return faults.WholeEffect, nil
+	}
+	if f.execution.RetryCount++; !f.IsRepeated || f.execution.RetryCount > faults.FailedRetryLimit {
+		return faults.WholeEffect, nil
+	}
+	return faults.NoEffect, disk.WrapError("access", call.Path, f.Errno)
+}
+
+func (r *recorder) findOutermostCall(call int32) int32 {
+	for call != trace.None && r.trace.Calls[call].Parent != trace.None {
+		call = r.trace.Calls[call].Parent
+	}
+	return call
 }
 
 // dropPages makes and returns the writes of faults.ListDroppingWrites. A concurrent sync would report the error too, so there

@@ -78,5 +78,8 @@ func (c DiskCall) DescribeError(fault Fault, serverName string) string {
 		PartialEffect: " after some of its sectors", WholeEffect: " although it took effect", DroppedPages: " and drops the dirty pages",
 		CleanPages: " and marks the dirty pages as clean",
 	}[fault.Effect]
+	if fault.IsRepeated {
+		suffix = ", as do its retries"
+	}
 	return fmt.Sprintf("%s on %s returns %s%s", strings.TrimSpace(name+" "+c.Path), serverName, unix.ErrnoName(fault.Errno), suffix)
 }

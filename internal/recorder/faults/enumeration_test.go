@@ -89,7 +89,7 @@ func TestRestartsEqualPlainEnumeration(t *testing.T) {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()
 			m := new(mirror)
-			m.searchFaults(t, model, func(baseline *faults.Execution, record func(faults.Fault) *trace.Trace) {
+			m.searchFaults(t, model, func(baseline *faults.Execution, record recordFunction) {
 				g := testutil.RequireValue(persistence.Build(baseline.Trace))(t)
 				expected, actual, hasLostConnection := map[restart]bool{}, map[restart]bool{}, false
 				for server := range g.Trace.Servers {
@@ -100,8 +100,8 @@ func TestRestartsEqualPlainEnumeration(t *testing.T) {
 					}
 				}
 				list := testutil.RequireValue(faults.ListFaults(baseline, []string{faults.ServerRestart}))(t)
-				for _, fault := range list.Faults {
-					recorded := record(fault)
+				for _, fault := range list.Faults[1:] { // The first is the loss of a server.
+					recorded := record(fault).Trace
 					if traced := formatImageAfterFault(t, recorded, fault.Process); !slices.Equal(m.startImages, []string{traced}) {
 						t.Fatalf("%s: the server starts on %q, but the trace has %q", recorded.Execution.Description, m.startImages, traced)
 					}
@@ -121,13 +121,13 @@ func TestRestartsEqualPlainEnumeration(t *testing.T) {
 func TestPowerLossAddsNoImageBeforeTheRestart(t *testing.T) {
 	t.Parallel()
 	m := new(mirror)
-	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record func(faults.Fault) *trace.Trace) {
+	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record recordFunction) {
 		g := testutil.RequireValue(persistence.Build(baseline.Trace))(t)
-		for _, fault := range testutil.RequireValue(faults.ListFaults(baseline, []string{faults.ServerRestart}))(t).Faults {
+		for _, fault := range listFaults(t, baseline, faults.ServerRestart) {
 			if fault.Image == nil || fault.Image.IsKill {
 				continue
 			}
-			faulty, legal := testutil.RequireValue(persistence.Build(record(fault)))(t), listImagesPlainly(g, fault.Process, fault.Position)
+			faulty, legal := testutil.RequireValue(persistence.Build(record(fault).Trace))(t), listImagesPlainly(g, fault.Process, fault.Position)
 			const syncAndMarkCount = 3
 			for count := range len(testutil.RequireValue(fault.Image.ListReplacementCalls())(t)) + syncAndMarkCount + 1 {
 				for crashed := range listImagesPlainly(faulty, fault.Process, fault.Position+count) {
@@ -143,10 +143,10 @@ func TestPowerLossAddsNoImageBeforeTheRestart(t *testing.T) {
 func TestEachDiskCallFails(t *testing.T) {
 	t.Parallel()
 	m := new(mirror)
-	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record func(faults.Fault) *trace.Trace) {
+	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record recordFunction) {
 		expectedCount, failedPositions := m.diskCallCount, map[int]bool{}
-		for _, fault := range testutil.RequireValue(faults.ListFaults(baseline, []string{faults.IOError}))(t).Faults {
-			recorded, call := record(fault), baseline.DiskCalls[fault.Position]
+		for _, fault := range listFaults(t, baseline, faults.IOError) {
+			recorded, call := record(fault).Trace, baseline.DiskCalls[fault.Position]
 			mark := recorded.FindFault()
 			next := recorded.Events[mark+1]
 			hasEffect := next.Process == recorded.Events[mark].Process && next.Op == call.Op && next.Path == call.Path
@@ -193,13 +193,13 @@ func TestFailedSyncDropsTheDirtyPagesOfItsFile(t *testing.T) {
 func TestRankIsKilledAfterEachNumberOfRequests(t *testing.T) {
 	t.Parallel()
 	m := new(mirror)
-	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record func(faults.Fault) *trace.Trace) {
+	m.searchFaults(t, trace.DefaultModel, func(baseline *faults.Execution, record recordFunction) {
 		expected, actual := map[[2]int]bool{}, map[[2]int]bool{}
 		for count := range m.requestCounts[0] + 1 {
 			expected[[2]int{count, m.requestCounts[1]}], expected[[2]int{m.requestCounts[0], count}] = true, true
 		}
-		for _, fault := range testutil.RequireValue(faults.ListFaults(baseline, []string{faults.RankKill}))(t).Faults {
-			if err := tracefile.Validate(record(fault)); err != nil {
+		for _, fault := range listFaults(t, baseline, faults.RankKill) {
+			if err := tracefile.Validate(record(fault).Trace); err != nil {
 				t.Fatal(err)
 			}
 			actual[m.requestCounts] = true

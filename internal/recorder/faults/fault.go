@@ -56,6 +56,8 @@ type Fault struct {
 	// Errno and Effect describe a failed disk call.
 	Errno  syscall.Errno
 	Effect Effect
+	// IsRepeated makes its retries in the same client call fail too, up to FailedRetryLimit.
+	IsRepeated bool
 }
 
 // Execution is a recording with at most one fault.
@@ -71,6 +73,8 @@ type Execution struct {
 	ExpendableServers []int
 	// Pauses are those during which another rank can run.
 	Pauses []Pause
+	// RetryCount counts the repetitions of a disk call that has failed without an effect, in the same client call.
+	RetryCount int
 }
 
 // RecordFunction records a job on new servers. Its first call must be that for the baseline, with the zero Fault.

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // mirror is a system of two servers that uses every method of wire.Host. Its fields hold what it has seen in one execution.
@@ -98,29 +99,40 @@ func (m *mirror) runRank(rank recorder.Rank) error {
 	return nil
 }
 
-// searchFaults calls search with the baseline and with a function that records an execution on a reset m.
-func (m *mirror) searchFaults(t *testing.T, model string, search func(*faults.Execution, func(faults.Fault) *trace.Trace)) {
+// recordFunction is a faults.RecordFunction that ends the test after an error.
+type recordFunction func(faults.Fault) *faults.Execution
+
+// searchFaults resets m for each execution.
+func (m *mirror) searchFaults(t *testing.T, model string, search func(*faults.Execution, recordFunction)) {
 	t.Helper()
 	servers := []recorder.Server{{Name: "primary", Model: model, SectorSize: trace.PageSize}, {Name: "copy", Model: model, SectorSize: trace.PageSize}}
 	startServers := func() ([]recorder.Endpoint, error) {
 		*m = mirror{}
 		return recorder.StartInProcess(servers, m.startServer)
 	}
+	searchFaults(t, startServers, recorder.Job{Run: m.runRank, RankCount: 2, ExpendableServers: []int{0, 1}}, search)
+}
+
+// searchFaults calls search with the baseline of job.
+func searchFaults(t *testing.T, startServers func() ([]recorder.Endpoint, error), job recorder.Job, search func(*faults.Execution, recordFunction)) {
+	t.Helper()
 	ctx := faults.WithSearch(t.Context(), func(recordFault faults.RecordFunction) error {
-		baseline, err := recordFault(faults.Fault{})
-		if err != nil {
-			return err
-		}
-		search(baseline, func(fault faults.Fault) *trace.Trace {
+		record := func(fault faults.Fault) *faults.Execution {
 			execution, err := recordFault(fault)
 			if err != nil {
 				t.Fatalf("%+v: %v", fault, err)
 			}
-			return execution.Trace
-		})
+			return execution
+		}
+		search(record(faults.Fault{}), record)
 		return nil
 	})
-	if _, err := recorder.RecordExecutions(ctx, nil, startServers, recorder.Job{Run: m.runRank, RankCount: 2}, 0); err != nil {
+	if _, err := recorder.RecordExecutions(ctx, nil, startServers, job, 0); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func listFaults(t *testing.T, baseline *faults.Execution, kinds ...string) []faults.Fault {
+	t.Helper()
+	return testutil.RequireValue(faults.ListFaults(baseline, kinds))(t).Faults
 }

@@ -10,6 +10,9 @@ import (
 // PausedCallCount is the number of a rank's client calls after a restart in which it is paused before each exchange.
 const PausedCallCount = 2
 
+// FailedRetryLimit exceeds the usual bound of a retry loop, and lets a loop without a bound end.
+const FailedRetryLimit = 16
+
 // Pause delays one rank until the others have blocked or ended. The zero value is none.
 type Pause struct {
 	Rank int
@@ -17,8 +20,8 @@ type Pause struct {
 	RequestNumber int
 }
 
-// RecordVariants yields the execution of fault, the same without each expendable server, and those with its pauses.
-// It ends after an error.
+// RecordVariants yields the execution of fault, the same without each expendable server, those with its pauses, and the one
+// whose retries fail. It ends after an error.
 func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, error] {
 	return func(yield func(*Execution, error) bool) {
 		first, err := record(fault)
@@ -42,6 +45,9 @@ func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, er
 			if paused, err := record(fault); !yield(paused, err) || err != nil {
 				return
 			}
+		}
+		if fault.IsRepeated = first.RetryCount > 0; fault.IsRepeated {
+			yield(record(fault))
 		}
 	}
 }

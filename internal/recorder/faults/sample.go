@@ -1,4 +1,4 @@
-package recorder
+package faults
 
 import (
 	"cmp"
