@@ -30,6 +30,8 @@ type bootState struct {
 	hasBoot, isActivating, isActive bool
 	// changeCount is the stamp.Index of a storage server's last write or trim.
 	changeCount uint64
+	// failedSyncCount is that of a storage server. A write or a trim can sync too.
+	failedSyncCount int
 	// flushesPeriodically is set outside recordings, where hasFlushTimer is whether a flush is due.
 	flushesPeriodically, hasFlushTimer bool
 }
@@ -95,6 +97,31 @@ func (s *restartableServer) reserveBoot() (err error) {
 // discardBoot follows a failed sync of a storage server. The kernel has then dropped the dirty pages, as in a power
 // loss, and the next sync would succeed without them.
 func (s *bootState) discardBoot() { s.hasBoot, s.isActive = false, false }
+
+// syncCountingDisk counts the syncs that fail.
+type syncCountingDisk struct {
+	disk.Disk
+	failureCount *int
+}
+
+func (d syncCountingDisk) countFailure(err error) error {
+	if isDiskError(err) {
+		*d.failureCount++
+	}
+	return err
+}
+
+func (d syncCountingDisk) Fsync(path string) error { return d.countFailure(d.Disk.Fsync(path)) }
+
+func (d syncCountingDisk) Fdatasync(path string) error { return d.countFailure(d.Disk.Fdatasync(path)) }
+
+// SyncRange implements disk.RangeSyncer. Only a sync request calls it, whose failure needs no count.
+func (d syncCountingDisk) SyncRange(path string, offset, length int64) error {
+	if syncer, canSyncRange := d.Disk.(disk.RangeSyncer); canSyncRange {
+		return syncer.SyncRange(path, offset, length)
+	}
+	return d.Disk.Fdatasync(path)
+}
 
 func (s *bootState) getStamp() stamp { return stamp{Boot: s.record.Boot, Index: s.changeCount} }
 

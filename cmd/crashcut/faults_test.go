@@ -91,6 +91,21 @@ def run(io, rank):
 	w.runCommand(0, "check", "empty.star", "--faults", "io-error", "--metadata-model", "unordered")
 }
 
+func TestFailedSyncInsideATruncateLosesNoWriteSilently(t *testing.T) {
+	w := newWorkspace(t)
+	w.writeFile("trim.star", `
+def setup(io):
+    io.write(io.create("/file", stripe_count = 1), 0, io.pattern("old", 5000))
+
+def run(io, rank):
+    file = io.open("/file")
+    io.write(file, 0, io.pattern("new", 100))
+    io.attempt(io.truncate, file, 4500)
+    io.fsync(file)
+`)
+	w.runCommand(0, "check", "trim.star", "--faults", "io-error", "--storage-model", "ext4-writeback")
+}
+
 func TestPollOutlastsTheRestartableServers(t *testing.T) {
 	w := newWorkspace(t)
 	w.writeFile("poll.star", `

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/test/testutil"
@@ -126,7 +127,7 @@ func TestRetriesOfADiskCallFailUpToTheLimit(t *testing.T) {
 		}
 		makeTwoCalls := func(rank recorder.Rank) (err error) {
 			for range 2 {
-				rank.BeginCall("sync", recorder.GetCallerSite(0))
+				rank.BeginCall("sync", instrument.GetCallerSite(0))
 				_, callErr := rank.Exchange([]wire.Request{{Message: []byte("sync")}})
 				rank.EndCall(recorder.Call{}, true)
 				err = errors.Join(err, callErr)
