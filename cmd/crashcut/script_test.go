@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -42,6 +43,25 @@ func TestInterpreterErrorIsAMistakeOnlyWithoutACrash(t *testing.T) {
 		w.requireScriptOutput(prefix+"or 'step' + entry[1]", 1, name+" raised an error")
 		w.requireScriptOutput(prefix+"and io.size('/missing')", 1, name+" failed")
 	}
+}
+
+func TestFixIsTestedIfOnlyARaceReachesTheMark(t *testing.T) {
+	const source = `ranks = 2
+def setup(io): io.mkdir('/out'); io.mkdir('/done')
+def run(io, rank):
+    if rank == 1:
+        io.create('/out/part')
+        io.create('/done/1')
+    else:
+        io.fsync_dir('/out')
+        if io.exists('/done/1'):
+            %s
+def check(io):
+    if %s and not io.exists('/out/part'): fail('lost')
+`
+	w := newWorkspace(t)
+	w.requireScriptOutput(fmt.Sprintf(source, "io.mark('saved')", "io.reached('saved')"), 1, "Fix (tested)")
+	w.requireScriptOutput(fmt.Sprintf(source, "pass", "(io.reached('saved') or io.exists('/done/1'))"), 1, "the script marks none")
 }
 
 func TestCoverageNamesUnmarkedLabels(t *testing.T) {

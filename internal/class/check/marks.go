@@ -42,7 +42,7 @@ func (c *Check) findMark(context task.Context, label, source string) mark {
 	c.usage.recordLabel(label, source, isMarked)
 	if !isMarked && !c.isSetupOnly {
 		context.AddCoverage(task.Coverage{
-			Kind: "unmarked_labels", Text: "labels that check asked for and that were never marked", Item: label,
+			Kind: "unmarked_labels", Text: "labels that check asked for and that some execution has never marked", Item: label,
 		})
 	}
 	return found

@@ -16,9 +16,9 @@ import (
 // usageLog records the evidence that a check does not do what its author expects.
 type usageLog struct {
 	mutex sync.Mutex
-	// scriptError describes the first mistake that no other task can excuse.
+	// scriptError describes the first error in the script that does not depend on other tasks.
 	scriptError error
-	// misspelled has the labels without an excuse, and unmarked also those that continue a series.
+	// misspelled has the labels without an exemption, and unmarked also those that continue a series.
 	misspelled, unmarked map[string]error
 	// findExemption tests an unmarked label, under mutex. If it is nil, no label is an error.
 	findExemption func(label string) labelExemption

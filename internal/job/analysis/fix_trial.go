@@ -146,14 +146,34 @@ func (u *fixUnit) evaluateTrial(join job.Unit) (*repair.Trial, error) {
 		IsRejected: message != "",
 		IsPartial: slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings) ||
 			summary.Coverage.HasKind(report.UnsearchedSchedules),
-		LacksMarks: summary.Coverage.HasKind(report.UnmarkedLabels) &&
-			!slices.ContainsFunc(u.original.Calls, func(call trace.Call) bool { return call.Name == "mark" }),
 	}
-	if summary.Recording != nil {
-		u.statistics.FixTrialCount++
-		trial.Defects, err = u.diagnoseFindings(summary.Findings, summary.Recording.Trace, request.Insertions)
+	if summary.Recording == nil {
+		return trial, nil
 	}
+	u.statistics.FixTrialCount++
+	if !trial.IsRejected && summary.Coverage.HasKind(report.UnmarkedLabels) {
+		if trial.LacksMarks, err = u.lacksMarks(summary.Recording.Trace); err != nil {
+			return nil, err
+		}
+	}
+	trial.Defects, err = u.diagnoseFindings(summary.Findings, summary.Recording.Trace, request.Insertions)
 	return trial, err
+}
+
+// lacksMarks reports whether no execution of the trace with the given hash has a mark.
+func (u *fixUnit) lacksMarks(hash digest.Hash) (bool, error) {
+	path, err := u.environment.GetBlobPath(u.ctx, hash)
+	if err != nil {
+		return false, err
+	}
+	header, err := trace.ReadHeader(path)
+	for index := 0; err == nil && index < header.ExecutionCount; index++ {
+		var recorded *trace.Trace
+		if recorded, err = u.readExecution(hash, index); err == nil && len(ListMarkedLabels(recorded)) > 0 {
+			return false, nil
+		}
+	}
+	return err == nil, err
 }
 
 // joinTrial passes the result of evaluateTrial to the join of its round.

@@ -13,7 +13,7 @@ type CoverageKind string
 const (
 	// NoCheck means that the workload has no check, so the application layer was not evaluated.
 	NoCheck CoverageKind = "no_check"
-	// UnmarkedLabels lists in Items the labels that the check asked for and the workload never marked.
+	// UnmarkedLabels lists in Items the labels that the check asked for and that some execution never marked.
 	UnmarkedLabels CoverageKind = "unmarked_labels"
 	// SearchLevel gives in Level the number of lost operations up to which the search past a budget is complete.
 	SearchLevel CoverageKind = "search_level"
