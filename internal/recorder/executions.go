@@ -37,7 +37,7 @@ func MayRepeat(rank Rank) bool {
 // the order of requests, in the placement of directories or in the timing of background work. limit bounds their number,
 // apart from those that the selector finds failing; 0 selects the default, which is all for a job without a selector.
 // The selector adds those in which the program fails. startServers returns new servers for each execution.
-func RecordExecutions( //nolint:revive // It is the counterpart of Record.
+func RecordExecutions(
 	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
 ) ([]*Trace, error) {
 	if limit < 0 || limit > trace.MaxExecutionCount {

@@ -1,5 +1,5 @@
-// Package recorder traces a storage system: the disk calls of its servers, the messages between
-// clients and servers, and the calls of its clients. docs/porting.md shows how to use it.
+// Package recorder runs one execution of a job, with its faults, and traces it. Package sdk/record exports the part that a
+// target calls.
 //
 // Record runs all ranks as coroutines and delivers one message at a time, in the order of a
 // seeded virtual clock, so equal programs, servers and seeds give equal traces.

@@ -17,7 +17,7 @@ func GetFunctionSite(function any) Site {
 
 // RecordRestart starts each server in this process on a disk that need not be empty, and records job.
 // The setup of the trace holds only the disk calls of the start and of job.Setup.
-func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart of Record.
+func RecordRestart[F ClusterStarter](
 	ctx context.Context, servers []Server, disks []disk.Disk, start F, job Job,
 ) (*Trace, error) {
 	endpoints, err := startOnDisks(servers, disks, start)

@@ -1,11 +1,13 @@
 package record
 
+// This file has the calls with which the interpreter of a workload informs the search of schedules.
+
 import (
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// IsControlled reports whether a ClassRecorder runs rank. BeginLoop and DeclareState require that.
+// IsControlled reports whether the search of schedules runs rank. BeginLoop and DeclareState require that.
 func IsControlled(rank Rank) bool { return recorder.IsControlled(rank) }
 
 // IsFurtherExecution reports whether rank repeats a program that has run before, and so should print nothing.
@@ -51,11 +53,12 @@ type Loop = recorder.Loop
 // LoopKind says what the limit of a loop means.
 type LoopKind = recorder.LoopKind
 
-const Repetition = recorder.Repetition
-
-const Poll = recorder.Poll
-
-const FailingPoll = recorder.FailingPoll
+// A Repetition has no other exit than its limit. A Poll has, and a FailingPoll ends its rank at the limit.
+const (
+	Repetition  = recorder.Repetition
+	Poll        = recorder.Poll
+	FailingPoll = recorder.FailingPoll
+)
 
 // Unlimited is the number of remaining iterations of a loop without a limit.
 const Unlimited = recorder.Unlimited

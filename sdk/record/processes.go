@@ -54,7 +54,7 @@ func ServeProcess[F ServerStarter](directory string, start F) error {
 }
 
 // TuneProcess configures the runtime of a process that only records one script. Call it once, before StartProcesses,
-// whose children inherit timerSlack. A recording runs one coroutine at a time, so further threads would only
+// whose children inherit its timer slack. A recording runs one coroutine at a time, so further threads would only
 // spin and contend. See journal/recording-speed.md.
 func TuneProcess() { recorder.TuneProcess() }
 
@@ -65,7 +65,7 @@ func ReadNextScript() (scriptPath, outputPath string, seed uint64, exists bool) 
 }
 
 // RunProgram runs a command as one rank, and returns when it has exited. The command gets its Rank
-// from ConnectRank. Its standard output and standard error go to output.
+// from instrument.ConnectRank. Its standard output and standard error go to output.
 func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Writer) error {
 	return recorder.RunProgram(ctx, rank, arguments, output)
 }
@@ -76,7 +76,7 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 func EnterSandbox() error { return recorder.EnterSandbox() }
 
 // DeclareTarget makes the running program, which has the given disk format, the target of the trace that rank is
-// recorded in. rank must be the result of ConnectRank. An untraced run ignores the call.
+// recorded in. rank must be the result of instrument.ConnectRank. An untraced run ignores the call.
 func DeclareTarget(rank Rank, diskFormat string) error {
 	return recorder.DeclareTarget(rank, diskFormat)
 }

@@ -55,7 +55,7 @@ func Record(ctx context.Context, endpoints []Endpoint, job Job) (*Trace, error) 
 // the order of requests, in the placement of directories or in the timing of background work. limit bounds their number,
 // apart from those that the selector finds failing; 0 selects the default, which is all for a job without a selector.
 // The selector adds those in which the program fails. startServers returns new servers for each execution.
-func RecordExecutions(
+func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, endpoints []Endpoint, startServers func() ([]Endpoint, error), job Job, limit int,
 ) ([]*Trace, error) {
 	return recorder.RecordExecutions(ctx, endpoints, startServers, job, limit)
@@ -72,7 +72,7 @@ func ListRestartPlacements(placement instrument.Placement, t *Trace, isExhaustiv
 
 // RecordRestart starts each server in this process on a disk that need not be empty, and records job.
 // The setup of the trace holds only the disk calls of the start and of job.Setup.
-func RecordRestart[F ClusterStarter](
+func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart of Record.
 	ctx context.Context, servers []Server, disks []disk.Disk, start F, job Job,
 ) (*Trace, error) {
 	return recorder.RecordRestart(ctx, servers, disks, start, job)

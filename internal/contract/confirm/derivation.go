@@ -91,7 +91,7 @@ func (x *classIndex) buildProblem(
 	return p, stepIndexes
 }
 
-// crashView is the input of addCall. positions maps the indexes of record.Class.Steps to those of problem.steps, or to
+// crashView is the input of addCall. positions maps the indexes of recorder.Class.Steps to those of problem.steps, or to
 // -1.
 type crashView struct {
 	included, excluded persistence.Set

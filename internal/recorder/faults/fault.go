@@ -69,7 +69,7 @@ type Execution struct {
 	// and collective calls of each rank.
 	DiskCalls  []DiskCall
 	SendCounts []int
-	// ExpendableServers is record.Job.ExpendableServers.
+	// ExpendableServers is recorder.Job.ExpendableServers.
 	ExpendableServers []int
 	// Pauses are those during which another rank can run.
 	Pauses []Pause
@@ -85,7 +85,7 @@ type SearchFunction func(record RecordFunction) error
 
 type searchKey struct{}
 
-// WithSearch returns a context with which record.RecordExecutions only calls search.
+// WithSearch returns a context with which recorder.RecordExecutions only calls search.
 func WithSearch(ctx context.Context, search SearchFunction) context.Context {
 	return context.WithValue(ctx, searchKey{}, search)
 }
