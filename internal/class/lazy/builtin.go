@@ -157,8 +157,9 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 
 // collectBytes implements bytes for entries that are always present. It returns nil unless all their cases are valid codes.
 func (e *evaluator) collectBytes(entries []guarded) value {
-	collected := &text{isBytes: true, length: newConstant(int64(len(entries)))}
-	var run cellRun
+	cells, length := make([]*cell, len(entries)), int64(len(entries))
+	collected := &text{isBytes: true, length: newConstant(length)}
+	collected.spans = []span{{source: &source{cellLength: 1, getCell: func(index int64) *cell { return cells[index] }}, end: length}}
 	for position, entry := range entries {
 		cases := listCases(entry.value)
 		added := &cell{conditions: listConditions(cases)}
@@ -169,7 +170,7 @@ func (e *evaluator) collectBytes(entries []guarded) value {
 			}
 			added.variants = append(added.variants, string([]byte{byte(code)}))
 		}
-		collected.spans = run.appendCell(collected.spans, added, int64(position))
+		cells[position] = added
 	}
 	if e.hasFewContents(collected) {
 		return nil

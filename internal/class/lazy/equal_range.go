@@ -70,16 +70,24 @@ func (e *evaluator) testEqualSources(a, b sourceOffset, length int64) condition 
 	if e.chargeWork(4); isKnown {
 		return isEqual
 	}
-	if length <= undividedLength {
+	switch {
+	case a == b:
+		isEqual = always
+	case a.source.selection != nil:
+		isEqual = e.testEqualSelection(a.source.selection, a.offset, b, length)
+	case b.source.selection != nil:
+		isEqual = e.testEqualSelection(b.source.selection, b.offset, a, length)
+	case length <= undividedLength:
 		isEqual = e.testEqualCells(a, b, length)
-	} else {
+	default:
 		last := a.offset + length - 1
 		headLength := last&^(1<<(bits.Len64(uint64(a.offset^last))-1)-1) - a.offset
 		if isEqual = e.testEqualSources(a, b, headLength); isEqual != never {
 			isEqual = e.And(isEqual, e.testEqualSources(a.addOffset(headLength), b.addOffset(headLength), length-headLength))
 		}
 	}
-	if isEqual != never { // The key keeps the memory of a literal alive, and most mismatches are in the first cell.
+	// The key keeps the memory of a literal alive, and most mismatches are in the first cell.
+	if isEqual != never || a.source.selection != nil || b.source.selection != nil {
 		e.comparisons[key] = isEqual
 	}
 	return isEqual
@@ -90,7 +98,7 @@ func (e *evaluator) testEqualCells(a, b sourceOffset, length int64) condition {
 	for done := int64(0); done < length; {
 		cellA, offsetA := a.source.locateByte(a.offset + done)
 		cellB, offsetB := b.source.locateByte(b.offset + done)
-		step := min(a.source.cellLength-offsetA, b.source.cellLength-offsetB, length-done)
+		step := min(cellA.getLength()-offsetA, cellB.getLength()-offsetB, length-done)
 		done += step
 		if cellA == cellB && offsetA == offsetB {
 			continue

@@ -153,6 +153,8 @@ type evaluator struct {
 	result Result
 	// restart is nil unless the call may write.
 	restart *restartState
+	// detached is nil, or the result of getDetached.
+	detached *evaluator
 
 	flowState
 	frame    *frame

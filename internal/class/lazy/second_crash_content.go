@@ -1,13 +1,10 @@
 package lazy
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"sync"
 
 	"lakemoor.example/crashcut/sdk/fsview"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 // This file builds the content of a file after a second crash. Three things persist independently:
@@ -30,11 +27,6 @@ func hasEncodedEdit(edits []loggedEdit) bool {
 	return slices.ContainsFunc(edits, func(logged loggedEdit) bool { return logged.isEncoded })
 }
 
-// detachedSymbolic builds conditions for any later task, and so charges none.
-type detachedSymbolic struct{ task.Symbolic }
-
-func (detachedSymbolic) ChargeWork(int64) {}
-
 // fillsFirstSector reports whether edits are those of one write to the first sector of a file that has never had data.
 func (e *evaluator) fillsFirstSector(file fsview.Node, initial *text, edits []loggedEdit) bool {
 	crash := e.restart.Crash
@@ -47,7 +39,7 @@ func (e *evaluator) fillsFirstSector(file fsview.Node, initial *text, edits []lo
 func (e *evaluator) crashFirstSector(edits []loggedEdit) (zeros *text, isLost condition) {
 	var losses []condition
 	for _, logged := range edits {
-		losses = append(losses, e.And(logged.data.Selector, e.testPersistedSector(logged, 0).Not()))
+		losses = append(losses, e.And(logged.data.Selector, logged.data.IsDurable.Not(), e.And(logged.data.IsExecuted, e.testKeptSector(logged, 0)).Not()))
 		for _, size := range logged.sizes {
 			losses = append(losses, e.And(size.Selector, size.IsPersisted.Not()))
 		}
@@ -66,26 +58,25 @@ func (e *evaluator) crashLength(length number, edits []loggedEdit) number {
 	return length
 }
 
-// testPersistedSector returns the condition that logged is made, and survives in the sector with index.
+// testKeptSector returns the condition that logged, once executed, survives without a sync in the sector with index.
 // It must receive the sectors of a truncate in ascending order.
-func (e *evaluator) testPersistedSector(logged loggedEdit, index int64) condition {
+func (e *evaluator) testKeptSector(logged loggedEdit, index int64) condition {
 	crash := e.restart.Crash
 	first, _ := logged.getSectorRange(crash.GetSectorSize())
-	isKept := e.And(logged.data.IsExecuted, crash.TestLoss(logged.data, index-first).Not())
+	isKept := crash.TestLoss(logged.data, index-first).Not()
 	if logged.isTruncate {
 		if crash.FollowsPreviousSector(logged.data.Object, logged.start.maximum, index*crash.GetSectorSize()) {
 			isKept = e.And(isKept, logged.isKept[index-1])
 		}
 		logged.isKept[index] = isKept
 	}
-	return e.And(logged.data.Selector, e.Or(logged.data.IsDurable, isKept))
+	return isKept
 }
 
 // deferTornContent is buildTornContent on demand, in an evaluator without a flow. The bytes of an encodedData are costly, and
 // few programs read a torn one.
 func (e *evaluator) deferTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
-	detached := e.newEvaluator(detachedSymbolic{e.Symbolic}, e.call, nil)
-	detached.restart, detached.workLimit = e.restart, math.MaxInt64/2
+	detached := e.getDetached()
 	getTorn, lengths := sync.OnceValue(func() *text { return detached.buildTornContent(file, initial, edits) }), initial.length.listValues()
 	for _, logged := range edits {
 		for _, size := range logged.sizes {
@@ -103,32 +94,33 @@ func (e *evaluator) deferTornContent(file fsview.Node, initial *text, edits []lo
 // buildTornContent returns what a crash leaves of a file with the content initial, after edits.
 func (e *evaluator) buildTornContent(file fsview.Node, initial *text, edits []loggedEdit) *text {
 	sectorSize, length := e.restart.Crash.GetSectorSize(), e.crashLength(initial.length, edits)
-	sectorEdits := map[int64][]loggedEdit{}
-	for _, logged := range edits {
-		for index, end := logged.getSectorRange(sectorSize); index < end; index++ {
-			e.workLimit += workPerVariant
-			sectorEdits[index] = append(sectorEdits[index], logged)
-		}
-	}
+	// The sectors between two bounds have the same edits. One in which the stored data may end lies between bounds of its own.
 	writtenEnds := e.restart.Crash.ListWrittenEnds(file)
-	crashed, position := &text{isBytes: true}, int64(0)
-	var run cellRun
-	copyInitial := func(end int64) {
-		for _, added := range cutRange(initial, position, end).spans {
-			crashed.spans, run = append(crashed.spans, span{added.source, added.offset, added.start + position, added.end + position}), cellRun{}
-		}
-		position = max(position, end)
+	bounds, ends := []int64{0}, append([]int64{length.maximum}, writtenEnds...)
+	for _, logged := range edits {
+		first, end := logged.getSectorRange(sectorSize)
+		bounds, ends = append(bounds, first, end), append(ends, logged.end.listValues()...)
 	}
-	for _, index := range slices.Sorted(maps.Keys(sectorEdits)) {
-		copyInitial(index * sectorSize)
-		sector := e.crashSector(position, cutRange(initial, position, position+sectorSize), sectorEdits[index], writtenEnds)
-		for current := range e.iteratePieces(sector, 0, sectorSize) {
-			crashed.spans = run.appendCell(crashed.spans, current.cell, position+current.position)
-		}
-		position += sectorSize
+	for _, end := range ends {
+		bounds = append(bounds, end/sectorSize, (end+sectorSize-1)/sectorSize)
 	}
-	copyInitial(length.maximum)
-	crashed.length = newConstant(position)
+	bounds = uniteValues(bounds)
+	rangeEdits := make([][]loggedEdit, len(bounds))
+	for _, logged := range edits {
+		first, end := logged.getSectorRange(sectorSize)
+		e.workLimit += workPerVariant * (end - first)
+		for index, _ := slices.BinarySearch(bounds, first); bounds[index] < end; index++ {
+			rangeEdits[index] = append(rangeEdits[index], logged)
+		}
+	}
+	crashed := &text{isBytes: true, length: newConstant(bounds[len(bounds)-1] * sectorSize)}
+	for index, first := range bounds[:len(bounds)-1] {
+		content := cutRange(initial, first*sectorSize, bounds[index+1]*sectorSize)
+		if rangeEdits[index] != nil {
+			content = e.crashSectors(first*sectorSize, content, rangeEdits[index], writtenEnds)
+		}
+		crashed.addSpans(content, first*sectorSize)
+	}
 	return crashed.getSubtext(0, length)
 }
 
@@ -145,12 +137,11 @@ func cutWhere(isCut condition, t *text, length int64) *text {
 	return t.getSubtext(0, newNumber([]int64{length, t.length.maximum}, func(int) condition { return isCut.Not() }))
 }
 
-// crashSector is buildTornContent for the sector at start, which edits may change.
-func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, writtenEnds []int64) *text {
+// crashSectors is buildTornContent for the sectors of initial, which lie at start. Each of edits may change each of them.
+func (e *evaluator) crashSectors(start int64, initial *text, edits []loggedEdit, writtenEnds []int64) *text {
 	crash, size, sector := e.restart.Crash, initial.length.maximum, initial
 	snapshots := make([]*text, len(edits))
 	for index, logged := range edits {
-		isPersisted := e.testPersistedSector(logged, start/size)
 		snapshots[index] = e.readSector(logged.snapshot, start, size)
 		changed := snapshots[index]
 		if !crash.OrdersSector() { // The edit may persist without the earlier ones.
@@ -160,7 +151,12 @@ func (e *evaluator) crashSector(start int64, initial *text, edits []loggedEdit, 
 			}
 			changed = e.spliceTexts(cutAt(sector, logged.start), changed)
 		}
-		sector = e.spliceTexts(cutWhere(isPersisted.Not(), changed, 0), sector)
+		torn := selection{then: changed, otherwise: sector, sectorSize: crash.GetSectorSize()}
+		torn.test, torn.isTorn = e.And(logged.data.Selector, logged.data.IsDurable), e.And(logged.data.Selector, logged.data.IsExecuted)
+		for offset := start; offset < start+size; offset += torn.sectorSize {
+			torn.isKept = append(torn.isKept, e.testKeptSector(logged, offset/torn.sectorSize))
+		}
+		sector = e.selectText(torn)
 	}
 	isOutside := func(offset int64) bool { return offset <= start || offset >= start+size }
 	first, _ := slices.BinarySearch(writtenEnds, start+1)

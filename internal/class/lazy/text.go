@@ -108,10 +108,11 @@ func (e *evaluator) uniteVariants(c *cell, groups [][]int) []condition {
 	return e.uniteGroups(ranges)
 }
 
-// source is a sequence of cells of one length: a file or a literal.
+// source is a sequence of cells of one length, such as a file or a literal, or else a selection.
 type source struct {
 	cellLength int64
 	getCell    func(index int64) *cell
+	selection  *selection
 	// literal is the content of a source that newLiteral has made.
 	literal string
 	// encoded is nil, or what the cells are the bytes of.
@@ -122,6 +123,10 @@ type source struct {
 
 // locateByte returns the cell that holds the byte at offset, and its offset there.
 func (s *source) locateByte(offset int64) (*cell, int64) {
+	if s.selection != nil {
+		located := s.selection.locatePiece(offset)
+		return located.cell, offset - located.position
+	}
 	return s.getCell(offset / s.cellLength), offset % s.cellLength
 }
 
@@ -183,7 +188,7 @@ func (t *text) findSpan(position int64) int {
 func (t *text) locateByte(position int64) (c *cell, offset, length int64) {
 	start, length := t.locateInSource(position)
 	c, offset = start.source.locateByte(start.offset)
-	return c, offset, min(start.source.cellLength-offset, length)
+	return c, offset, min(c.getLength()-offset, length)
 }
 
 // piece is a cell at a position in a text.

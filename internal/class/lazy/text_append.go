@@ -95,20 +95,15 @@ func (e *evaluator) appendAtEachLength(left, right *text) *text {
 		return part
 	}
 	result, start, rightLength := cutRange(left, 0, left.length.minimum), left.length.minimum, right.length.maximum
-	addPart := func(part *text, position int64) {
-		for _, added := range part.spans {
-			result.spans = append(result.spans, span{added.source, added.offset, added.start + position, added.end + position})
-		}
-	}
 	// tail holds the bytes from start on where left is no longer than start.
 	tail := right
 	for _, end := range left.length.listValues()[1:] {
 		isLonger, sharedLength := left.length.testAtLeast(end), min(end-start, rightLength)
-		addPart(e.spliceTexts(keepWhere(isLonger, left, start, start+sharedLength), cutRange(tail, 0, sharedLength)), start)
-		addPart(cutRange(left, start+sharedLength, end), start+sharedLength)
+		result.addSpans(e.spliceTexts(keepWhere(isLonger, left, start, start+sharedLength), cutRange(tail, 0, sharedLength)), start)
+		result.addSpans(cutRange(left, start+sharedLength, end), start+sharedLength)
 		tail, start = e.spliceTexts(keepWhere(isLonger.Not(), tail, sharedLength, rightLength), right), end
 	}
-	addPart(tail, start)
+	result.addSpans(tail, start)
 	result.length = left.length.addConstant(rightLength)
 	return result
 }

@@ -29,33 +29,19 @@ func cutRange(t *text, start, end int64) *text {
 	return stored
 }
 
-// cellRun puts consecutive cells of one length in one span, because each later write copies all spans of the file.
-type cellRun struct{ cells *[]*cell }
-
-// appendCell appends added, which starts at position, to spans. Those are the result of the previous call, if there was one.
-func (r *cellRun) appendCell(spans []span, added *cell, position int64) []span {
-	if r.cells == nil || (*r.cells)[0].getLength() != added.getLength() {
-		cells := new([]*cell)
-		getCell := func(index int64) *cell { return (*cells)[index] }
-		r.cells, spans = cells, append(spans, span{source: &source{cellLength: added.getLength(), getCell: getCell}, start: position})
+// addSpans puts part at position, which is the end of the spans of t. It leaves the length of t.
+func (t *text) addSpans(part *text, position int64) {
+	for _, added := range part.spans {
+		t.spans = append(t.spans, span{added.source, added.offset, added.start + position, added.end + position})
 	}
-	*r.cells, spans[len(spans)-1].end = append(*r.cells, added), position+added.getLength()
-	return spans
 }
 
 // spliceTexts returns first up to its length, and second from there on. second has a constant length, which first does not exceed.
 func (e *evaluator) spliceTexts(first, second *text) *text {
 	spliced, start := cutRange(first, 0, first.length.minimum), first.length.minimum
-	var run cellRun
 	for _, end := range first.length.listValues()[1:] {
-		selector := cellSelector{evaluator: e, test: first.length.testAtLeast(end)}
-		for outer := range e.iteratePieces(first, start, end) {
-			for inner := range e.iteratePieces(second, outer.position, outer.position+outer.getLength()) {
-				offset, length := inner.position-outer.position, inner.getLength()
-				selected := selector.selectCell(e.projectCell(outer.cell, offset, offset+length), inner.cell)
-				spliced.spans = run.appendCell(spliced.spans, selected, inner.position)
-			}
-		}
+		selected := selection{then: cutRange(first, start, end), otherwise: cutRange(second, start, end), test: first.length.testAtLeast(end)}
+		spliced.addSpans(e.selectText(selected), start)
 		start = end
 	}
 	spliced.length = newConstant(start)
