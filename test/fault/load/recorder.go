@@ -159,9 +159,10 @@ func (r *Recorder) readJobs(
 	// The cluster may have the jobs of other users.
 	list.Jobs = slices.DeleteFunc(list.Jobs, func(state api.Job) bool { return !strings.HasPrefix(state.Report.Name, r.prefix) })
 	hashes := make([]digest.Hash, len(list.Jobs))
+	isBeforeUpgrade := h.HasUpgrade && (h.UpgradedAt.IsZero() || read.Start.Before(h.UpgradedAt))
 	for index := range list.Jobs {
 		state := &list.Jobs[index]
-		if h.HasUpgrade { // A coordinator of an earlier release sends no verdict.
+		if isBeforeUpgrade && state.Report.Verdict == "" { // A coordinator of an earlier release sends no verdict.
 			state.Report.Verdict = state.Report.GetVerdict()
 		}
 		encoded, _ := codec.Marshal(state) // It has just been decoded.
