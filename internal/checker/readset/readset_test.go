@@ -237,7 +237,7 @@ func TestTotalLossIsFoundFirstAndTheWidestReadIsNamed(t *testing.T) {
 	const program = "#!/bin/sh\ncd \"$1/server0\"; dd if=f of=/dev/null bs=256K count=1; test ! -s \"$2\" || grep -q copy f\n"
 	g := buildGraph(t, trace.DefaultModel, program, setup, append(events, trace.Event{Op: trace.Mark, Name: "saved"}))
 	search := runSearch(t, g, 20)
-	if _, damageCount := search.SelectEarlyFailures(); search.Runs[1].Damage == "" || damageCount != 1 {
+	if _, damageCount := search.SelectEarlyFailures(2); search.Runs[1].Damage == "" || damageCount != 1 {
 		t.Errorf("the second run is %+v, and %d damages are published; expected a failure and 1", search.Runs[1], damageCount)
 	}
 	runner := NewRunner(g, image.NewBuilder(g), job.Spec{Options: job.Options{DisableSharedTable: true}}, newEnvironment(t))

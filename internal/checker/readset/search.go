@@ -120,8 +120,9 @@ func getBudgets(options job.Options) (complete, sample int64) {
 func (s *Search) AddRuns(runs []Run) { s.Runs, s.Round = append(s.Runs, runs...), s.Round[len(runs):] }
 
 // SelectEarlyFailures returns the part of s to publish before its end, and the number of damages in it. That is 0 unless
-// a round has ended and many runs are left. Of each damage it has the first run with the fewest losses, which shrinks fastest.
-func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
+// a round has ended and many runs are left. Of each of the first maxDamageCount damages it has the first run with the
+// fewest losses, which shrinks fastest.
+func (s *Search) SelectEarlyFailures(maxDamageCount int) (part *Search, damageCount int) {
 	s.indexRuns()
 	if _, openCount := s.findOpenLevel(); len(s.Round) > 0 || openCount == 0 || !s.isLong(openCount) {
 		return nil, 0
@@ -130,14 +131,16 @@ func (s *Search) SelectEarlyFailures() (part *Search, damageCount int) {
 	part.Runs = nil
 	indexes := map[string]int{}
 	for _, run := range s.Runs {
-		if index, exists := indexes[run.Damage]; !exists || run.Damage == "" {
+		switch index, exists := indexes[run.Damage]; {
+		case run.Damage == "":
+			part.Runs = append(part.Runs, run)
+		case !exists && len(indexes) < maxDamageCount:
 			indexes[run.Damage], part.Runs = len(part.Runs), append(part.Runs, run)
-		} else if len(run.Out) < len(part.Runs[index].Out) {
+		case exists && len(run.Out) < len(part.Runs[index].Out):
 			part.Runs[index] = run
 		}
 	}
 	part.indexedCount = len(part.Runs)
-	delete(indexes, "")
 	return part, len(indexes)
 }
 

@@ -217,7 +217,8 @@ func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.
 // continueSearch runs small rounds itself, and leaves the first large one to other units.
 func (c *checkerUnit) continueSearch() (job.Result, error) {
 	for {
-		if part, damageCount := c.Search.SelectEarlyFailures(); damageCount > c.PublishedDamageCount {
+		// One damage at a time, so that the first finding does not wait for the shrinking of the others.
+		if part, damageCount := c.Search.SelectEarlyFailures(c.PublishedDamageCount + 1); damageCount > c.PublishedDamageCount {
 			return c.publishEarlyFindings(part, damageCount)
 		}
 		if c.Search.PlanRound(c.graph, c.spec.Options); len(c.Search.Round) == 0 {

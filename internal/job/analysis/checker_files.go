@@ -3,12 +3,13 @@ package analysis
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strconv"
 
-	"lakemoor.example/crashcut/internal/base/digest"
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -45,7 +46,11 @@ func hashFiles(files []image.File) map[string]string {
 	digests := map[string]string{}
 	for _, file := range files {
 		if !file.IsDirectory {
-			digests[file.Path] = digest.HashBytes(slices.Concat(file.Sectors...)).String() + strconv.FormatInt(file.Size, 10)
+			hasher := xxh3.New()
+			for _, sector := range file.Sectors {
+				_, _ = hasher.Write(sector) // It cannot fail.
+			}
+			digests[file.Path] = fmt.Sprint(hasher.Sum128(), file.Size)
 		}
 	}
 	return digests
