@@ -91,3 +91,15 @@ An unsynced 100 MB NumPy file on stripefs had no finding after 45 s, although it
 etcd without syncs needs losses on two members, which the levels had not reached after 240 s. Losing everything at a printed line fails in the second run.
 
 Bytes that are read but not used remain in the read set; see [the experiment](unused-reads.md).
+
+## Time to the first finding at 1 GB
+
+Shrinking is serial, and a passing run reads everything, so it takes 1 to 2 s. These are single runs of `check --fail-fast` at a load of 50 to 80 on 32 cores.
+
+| change | before | after |
+| --- | --- | --- |
+| early findings are published one damage at a time (Zarr on stripefs, two causes) | 85 s | 31 s |
+| the shrinker searches the end of a failure exponentially from its last known node (netCDF-4 in place). Its three bisections had passed in 33 of 37 runs | 60 s | 28 s |
+
+The second change left all findings of 60 broken scripts equal. Speculative runs of the shrinker on other workers were rejected without a
+trial: each would first build its own image of 1 GB, which takes longer than two runs.

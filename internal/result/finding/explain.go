@@ -94,8 +94,9 @@ func findFirstPass(count int, fails func(index int) bool) int {
 		}
 		failing = index
 	}
-	for passing-failing > 1 {
-		if middle := (failing + passing) / 2; fails(middle) {
+	// Exponential search: most failures end a few nodes after the last known one, and a passing run of a checker costs most.
+	for distance := 1; passing-failing > 1; distance *= 2 {
+		if middle := min(failing+distance, (failing+passing)/2); fails(middle) {
 			failing = middle
 		} else {
 			passing = middle
