@@ -16,14 +16,24 @@ import (
 
 // buildStartupScenarios returns the scenarios that start the servers as `stripefs serve` does.
 func (h *history) buildStartupScenarios() []task.Scenario {
+	// These histories have nothing else of the workload, so a pass holds for every job with the same remainder of the seed.
+	newBareHistory := func(seedCount uint64) (bare *history, sharedKey string) {
+		t := &trace.Trace{Servers: h.trace.Servers, Workload: trace.Workload{Seed: h.trace.Workload.Seed % seedCount}}
+		return &history{trace: t}, fmt.Sprint(t.Workload.Seed)
+	}
+	start, startKey := newBareHistory(2)
+	killed, killKey := newBareHistory(stripefs.ServerCount)
+	swapped, swapKey := newBareHistory(stripefs.ServerCount - 1)
+	killFirstStart := killed.buildKillScenario("kill-first-start")
+	killFirstStart.StartsOnEmptyDisks, killFirstStart.SharedKey = true, killKey
 	return []task.Scenario{
 		{
-			Name: "first-start", Layer: task.Filesystem, Run: h.recordFirstStart, BuildOracle: h.buildFirstStartOracle,
-			StartsOnEmptyDisks: true, OracleRecovers: true, SharedKey: fmt.Sprint(h.reversesStartOrder()),
+			Name: "first-start", Layer: task.Filesystem, Run: start.recordFirstStart, BuildOracle: start.buildFirstStartOracle,
+			StartsOnEmptyDisks: true, OracleRecovers: true, SharedKey: startKey,
 		},
-		h.buildKillScenario("kill", false),
-		h.buildKillScenario("kill-first-start", true),
-		{Name: "wrong-disk", Layer: task.Filesystem, Run: h.checkWrongDisks, IgnoresFiles: true},
+		h.buildKillScenario("kill"),
+		killFirstStart,
+		{Name: "wrong-disk", Layer: task.Filesystem, Run: swapped.checkWrongDisks, IgnoresFiles: true, SharedKey: swapKey},
 	}
 }
 
@@ -52,12 +62,10 @@ func (r serialRank) Exchange(requests []wire.Request) ([][]byte, error) {
 	return responses, nil
 }
 
-func (h *history) reversesStartOrder() bool { return h.trace.Workload.Seed%2 == 1 }
-
 // recordFirstStart formats the disks and runs the first handshake.
 func (h *history) recordFirstStart(empty task.Restart) (*trace.Trace, error) {
 	return (&restartedCluster{history: h, Restart: empty}).recordMembers(h.startMember, nil, func(rank record.Rank) error {
-		rank = serialRank{rank, rand.New(rand.NewPCG(0, 0)), h.reversesStartOrder()}
+		rank = serialRank{rank, rand.New(rand.NewPCG(0, 0)), h.trace.Workload.Seed == 1}
 		if err := restartServers(rank, getNoCallLimit); err != nil {
 			return err
 		}
@@ -164,7 +172,7 @@ func (h *history) newMemoryDisks(newClusterID string) ([]disk.Disk, error) {
 // checkWrongDisks requires that recovery and clients refuse a cluster with an empty disk, that of another
 // cluster or two swapped ones. They would otherwise delete its files, or read zeros.
 func (h *history) checkWrongDisks(task.Restart) (*trace.Trace, error) {
-	for _, server := range []int{0, 1 + int(h.trace.Workload.Seed%(stripefs.ServerCount-1))} {
+	for _, server := range []int{0, 1 + int(h.trace.Workload.Seed)} {
 		for _, otherID := range []string{"", "OTHER", clusterID} {
 			disks, err := h.newMemoryDisks(clusterID)
 			otherDisks, otherServer := disks, server^1

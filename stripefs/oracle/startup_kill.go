@@ -18,7 +18,7 @@ import (
 
 // buildKillScenario returns a scenario that kills idle servers with unsynced changes, and starts them
 // without a recovery. It first kills each server's start at another disk call.
-func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.Scenario {
+func (h *history) buildKillScenario(name string) task.Scenario {
 	getCallLimit := func(server int) byte { return byte((h.trace.Workload.Seed + uint64(server)) % stripefs.ServerCount) }
 	run := func(restart task.Restart) (*trace.Trace, error) {
 		c := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: restart}}
@@ -46,10 +46,7 @@ func (h *history) buildKillScenario(name string, startsOnEmptyDisks bool) task.S
 		}
 		return t, err
 	}
-	return task.Scenario{
-		Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, StartsOnEmptyDisks: startsOnEmptyDisks, IgnoresFiles: true,
-		KillsServers: true,
-	}
+	return task.Scenario{Name: name, Layer: task.Filesystem, Run: run, BuildOracle: buildKillOracle, IgnoresFiles: true, KillsServers: true}
 }
 
 // getFreeName extends name until it does not exist.

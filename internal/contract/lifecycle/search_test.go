@@ -157,22 +157,23 @@ func TestPassOfASharedScenarioChangesNoResult(t *testing.T) {
 		graph.Trace.Workload.Seed = seed
 		program := testutil.RequireValue(oracle.BuildProgram(graph.Trace, ""))(t)
 		program.Scenarios = slices.DeleteFunc(program.Scenarios, func(scenario task.Scenario) bool { return scenario.SharedKey == "" })
-		run := program.Scenarios[0].Run
-		program.Scenarios[0].Run = func(restart task.Restart) (*trace.Trace, error) {
-			runCount++
-			return run(restart)
+		for index, scenario := range program.Scenarios {
+			program.Scenarios[index].Run = func(restart task.Restart) (*trace.Trace, error) {
+				runCount++
+				return scenario.Run(restart)
+			}
 		}
 		return testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{PassedScenarios: passed}, Features{}))(t), runCount
 	}
 	other, _ := search("def run(io, rank): io.mkdir('/other')", 0, nil)
 	source := fmt.Sprintf(moveSource, 1, 0, 10)
-	expected, _ := search(source, 2, nil)
-	actual, runCount := search(source, 2, other.PassedScenarios)
+	expected, _ := search(source, 132, nil)
+	actual, runCount := search(source, 132, other.PassedScenarios)
 	if expected.PassedScenarios = nil; runCount > 0 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("after %d runs, the result is %+v, expected %+v without a run", runCount, actual, expected)
 	}
-	if _, runCount = search(source, 1, other.PassedScenarios); runCount != 1 {
-		t.Errorf("with another key, the scenario has run %d times, expected 1", runCount)
+	if _, runCount = search(source, 1, other.PassedScenarios); runCount != 3 {
+		t.Errorf("with other keys, %d scenarios have run, expected 3", runCount)
 	}
 }
 
