@@ -27,7 +27,8 @@ type Definition struct {
 	Contracts []string
 	// CallTypes is trace.System.CallTypes.
 	CallTypes []trace.CallType
-	// BuildProgram returns the recovery and the oracle for a trace, under the named contract.
+	// BuildProgram returns the recovery and the oracle for a trace, under the named contract. One process calls it for
+	// several executions of one job.
 	BuildProgram func(t trace.Indexed, contract string) (task.Program, error)
 	// BuildClientPhases, if not nil, lets a file system whose calls are those of scripts select executions. It returns the oracle
 	// phases above task.Filesystem, reading files instead of the servers' disks. The handle of a node there is its trace.Call.FileID

@@ -86,9 +86,6 @@ func (u *classUnit) exploreWithOptions(s shard, request explore.Options) (shardR
 	request.CrossCheckBudget = budget.CrossCheck / audit.Cost(min(s.Count, explore.CrossCheckShareCount))
 	request.WorkBudget, request.IsOracleValid = explore.DefaultWorkBudget, u.spec.Options.SkipCounting
 	exploration, err := client.Explore(request)
-	if s.Count == 1 && len(exploration.Parts) == 0 {
-		client.PreventReuse()
-	}
 	if u.closeTarget(client); err != nil {
 		return shardResult{}, err
 	}

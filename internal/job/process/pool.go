@@ -32,6 +32,8 @@ type Request struct {
 	// ReuseKey and Role are equal for the requests that one process may serve. Without a key it serves only this one.
 	ReuseKey string
 	Role     int
+	// Section is the part of the input that the unit uses. A process that has last served the same one is preferred.
+	Section string
 	// RequiresNewProcess excludes the processes that have served a request.
 	RequiresNewProcess bool
 }
@@ -41,6 +43,7 @@ type lease struct {
 	pool     *Pool
 	reuseKey string
 	role     int
+	section  string
 	useCount int
 	// stopKill detaches the process from the context of its current use.
 	stopKill func() bool
@@ -92,7 +95,7 @@ func (p *Pool) Acquire(ctx context.Context, request Request, isConfined bool) (a
 		}
 		acquired.lease = lease{pool: p, reuseKey: request.ReuseKey, role: request.Role}
 	}
-	acquired.useCount++
+	acquired.useCount, acquired.section = acquired.useCount+1, request.Section
 	acquired.stopKill = context.AfterFunc(ctx, acquired.controller.kill)
 	return acquired, nil
 }
@@ -101,7 +104,12 @@ func (p *Pool) Acquire(ctx context.Context, request Request, isConfined bool) (a
 func (p *Pool) takeIdleProcess(request Request) *Process {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := slices.IndexFunc(p.idle, func(idle *Process) bool { return idle.reuseKey == request.ReuseKey && idle.role == request.Role })
+	index := -1
+	for candidate, idle := range p.idle {
+		if idle.reuseKey == request.ReuseKey && idle.role == request.Role && (index < 0 || idle.section == request.Section) {
+			index = candidate
+		}
+	}
 	switch {
 	case index < 0:
 		return nil
@@ -110,7 +118,7 @@ func (p *Pool) takeIdleProcess(request Request) *Process {
 		return nil
 	}
 	taken := p.removeIdleProcess(index)
-	taken.IsReused, taken.earlierCPUTime = true, taken.usage.CPUTime
+	taken.IsReused, taken.HasSection, taken.earlierCPUTime = true, taken.section == request.Section, taken.usage.CPUTime
 	return taken
 }
 
@@ -240,9 +248,6 @@ func (p *Process) detachContext() bool {
 	}
 	return isAlive
 }
-
-// PreventReuse makes Release end the process.
-func (p *Process) PreventReuse() { p.reuseKey = "" }
 
 // Release ends the current use, and returns its processor time. The process stays alive if its pool may reuse it.
 // The caller must not use it afterwards.

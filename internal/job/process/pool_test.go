@@ -103,6 +103,23 @@ func TestOnlyEqualKeysShareAProcessAndThePoolIsBounded(t *testing.T) {
 	}
 }
 
+func TestProcessWithTheSameSectionIsPreferred(t *testing.T) {
+	pool := newTestPool(t, false)
+	acquireSection := func(section string) *Process {
+		return pool.acquireProcess(t.Context(), Request{ReuseKey: "a", Section: section})
+	}
+	first, second := acquireSection("0"), acquireSection("1")
+	first.Release()
+	second.Release()
+	same := acquireSection("1")
+	other := acquireSection("1")
+	defer same.Release()
+	defer other.Release()
+	if same != second || !same.HasSection || other != first || other.HasSection {
+		t.Errorf("HasSection is %t and %t, expected the process with the section and then the other", same.HasSection, other.HasSection)
+	}
+}
+
 func TestProcessesAreRetired(t *testing.T) {
 	pool, request := newTestPool(t, true), Request{ReuseKey: "a"}
 	for range maximumUseCount {

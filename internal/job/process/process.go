@@ -1,6 +1,6 @@
 // Package process runs the child processes that answer requests, and keeps them and their sandboxes for reuse.
 //
-// A sandbox serves any job. A process serves only the units of one execution of one job, because nothing outside a
+// A sandbox serves any job. A process serves only the units of one job, because nothing outside a
 // target can tell whether it keeps state. See journal/warm-targets.md.
 package process
 
@@ -44,8 +44,9 @@ type controller interface {
 type Process struct {
 	// Directory is where the process may write, and InputPath its name of Request.InputPath. Only a Pool sets them.
 	Directory, InputPath string
-	// IsReused is whether an earlier Pool.Acquire has returned the process.
-	IsReused bool
+	// IsReused is whether an earlier Pool.Acquire has returned the process, and HasSection whether the last one had the same
+	// Request.Section.
+	IsReused, HasSection bool
 
 	controller            controller
 	stdin, stdout, stderr *os.File

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// Role separates the processes of one execution, so that the memory which one use leaves in a target cannot confirm its result.
+// Role separates the processes of one job, so that the memory which one use leaves in a target cannot confirm its result.
 type Role uint8
 
 // The roles.
@@ -28,14 +29,18 @@ func AcquireTarget(ctx context.Context, environment job.Environment, spec job.Sp
 }
 
 // AcquireTrace returns the target of spec with the trace of spec opened. graph is that of the trace. The process may have
-// served earlier units of the same execution of the same job, but no other. The caller must call Close.
+// served earlier units of the same job, but no other. The caller must call Close.
 func AcquireTrace(ctx context.Context, environment job.Environment, spec job.Spec, graph *persistence.Graph, role Role) (*Client, error) {
 	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {
 		return nil, err
 	}
 	filePath, executionSuffix := trace.SplitPath(tracePath)
-	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(spec), Role: int(role)}
+	shared := spec
+	if executionSuffix != "" {
+		shared.Trace, shared.Execution = digest.Hash{}, 0
+	}
+	request := process.Request{InputPath: filePath, ReuseKey: fmt.Sprint(shared, filePath), Role: int(role), Section: spec.Trace.String()}
 	if role == Witness {
 		request.Role, request.RequiresNewProcess = int(Auditor), true
 	}
@@ -56,9 +61,6 @@ func acquireProcess(ctx context.Context, environment job.Environment, spec job.S
 
 // IsReused reports whether the process has served an earlier Client.
 func (c *Client) IsReused() bool { return c.process.IsReused }
-
-// PreventReuse states that no later unit needs the process, so that Close frees its memory.
-func (c *Client) PreventReuse() { c.process.PreventReuse() }
 
 // GetDirectory returns the directory in which a target from AcquireTarget or AcquireTrace can write, until Close.
 func (c *Client) GetDirectory() string { return c.process.Directory }

@@ -26,7 +26,7 @@ func OpenTrace(
 
 // openOrClose opens the trace of spec and returns c, or else closes c.
 func (c *Client) openOrClose(tracePath string, spec job.Spec, graph *persistence.Graph) (_ *Client, err error) {
-	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract, IsSameTrace: c.IsReused()}
+	request := OpenRequest{TracePath: tracePath, Contract: spec.Options.Contract, IsSameTrace: c.process.HasSection}
 	request.IsOtherBuild = !spec.Target.IsZero() && graph.Trace.Target != spec.Target.String()
 	if err = c.openTrace(request, graph); err == nil {
 		err = c.Declarations.RequireEngine(spec)
