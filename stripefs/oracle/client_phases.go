@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -25,7 +24,7 @@ func BuildClientPhases(t trace.Indexed, replacement fsview.FileSystem) (phases [
 	if t.Workload.Main == "" {
 		return phases, false
 	}
-	loaded, err := script.Load(context.Background(), t.Workload)
+	loaded, err := loadScript(t.Workload)
 	if err != nil {
 		return phases, false
 	}

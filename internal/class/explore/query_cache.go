@@ -1,7 +1,7 @@
 package explore
 
 import (
-	"fmt"
+	"reflect"
 
 	"github.com/zeebo/xxh3"
 
@@ -75,7 +75,7 @@ type queryCache struct {
 	templates sectorTemplates
 	// windowSolver is nil, or assumes explorer.queryCondition.
 	windowSolver *guard.Solver
-	errors       map[string]error
+	errors       map[errorKey]error
 	// idleCases is the storage of the last exploration of a text.
 	idleCases branch.Cases[queryResult[string]]
 }
@@ -93,13 +93,18 @@ func (x *explorer) beginWrite() {
 	c.writeCount++
 }
 
-// internError returns the first error that was equal to err in type and content.
+type errorKey struct {
+	phaseIndex int
+	errorType  reflect.Type
+	message    string
+}
+
+// internError returns the first error of the phase that was equal to err in type and message.
 func (x *explorer) internError(err error) error {
 	c := &x.queries
-	failure, limit := x.getPhase().DescribeError(err)
-	key := fmt.Sprintf("%d %T %v %v", x.rules.PhaseIndex, err, failure, limit)
+	key := errorKey{x.rules.PhaseIndex, reflect.TypeOf(err), err.Error()}
 	if c.errors == nil {
-		c.errors = map[string]error{}
+		c.errors = map[errorKey]error{}
 	}
 	if _, found := c.errors[key]; !found {
 		c.errors[key] = err

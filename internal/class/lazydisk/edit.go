@@ -2,7 +2,6 @@ package lazydisk
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
 	"unsafe"
@@ -168,7 +167,12 @@ func (l *editLog) EndRun(runIndex int, path guard.Guard) {
 	}
 	var key xxh3.Uint128
 	for _, e := range edits {
-		key = xxh3.Hash128(fmt.Append(nil, key, unsafe.Pointer(e.source), e.isTrim, e.offset, xxh3.HashString128(e.data)))
+		data, offset := xxh3.HashString128(e.data), uint64(e.offset)
+		if e.isTrim {
+			offset = ^offset
+		}
+		words := [...]uint64{key.Hi, key.Lo, data.Hi, data.Lo, offset, uint64(uintptr(unsafe.Pointer(e.source)))}
+		key = xxh3.Hash128(unsafe.Slice((*byte)(unsafe.Pointer(&words)), unsafe.Sizeof(words)))
 	}
 	if l.sequences == nil {
 		l.sequences = map[xxh3.Uint128][]edit{}
