@@ -192,7 +192,7 @@ func (v *verifier) inferPersistence(
 			for _, later := range c.successors {
 				conditions = append(conditions, isPersisted[later])
 			}
-			isPersisted[c] = v.table.Or(conditions...)
+			isPersisted[c] = v.table.UnionAll(conditions) // With Or, each query would visit all later changes of its journal.
 		}
 	}
 	return isPersisted

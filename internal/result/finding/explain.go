@@ -48,13 +48,16 @@ func (s *shrinker) tryWitness(crash persistence.Set) bool {
 	return true
 }
 
-// addNodes returns the smallest down-closed superset of set that contains nodes.
+// addNodes returns the smallest down-closed superset of the down-closed set that contains nodes.
 func addNodes(g *persistence.Graph, set persistence.Set, nodes ...persistence.Node) persistence.Set {
 	result := slices.Clone(set)
-	for _, node := range nodes {
-		result.Add(node)
+	for stack := slices.Clone(nodes); len(stack) > 0; {
+		node := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; !result.Contains(node) {
+			result.Add(node)
+			stack = append(stack, g.GetPredecessors(node)...)
+		}
 	}
-	g.CloseDownward(result)
 	return result
 }
 
