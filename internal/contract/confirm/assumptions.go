@@ -51,6 +51,6 @@ func (c *Confirmer) completeRestartAssumptions(suspect Suspect) explain.Proof {
 		failures = append(failures, *leaf.Failure)
 	}
 	damage := assumption.MoveToRestart(finding.NewOperationIndex(table.GetGraph(), suspect.Layer).DescribeEdges(nil, failures))
-	added := suspect.Pairs.CompleteRules(table.And(table.Or(suspect.Guards...), table.Or(c.refutedCubes...).Not()), texts)
+	added := suspect.Pairs.CompleteRules(suspect.Guards, table.Or(c.refutedCubes...).Not(), texts)
 	return explain.Proof{Assumptions: append(added, assumption.NewRules(texts...).ListMissing(damage)...)}
 }

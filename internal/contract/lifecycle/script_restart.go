@@ -281,14 +281,14 @@ func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
 	if len(s.result.Damage) == 0 || s.features == nil || s.graph.Trace.Execution.HasContractVerdict() {
 		return
 	}
-	failing := guard.False
+	var failing []guard.Guard
 	for _, leaf := range evaluation.Leaves {
 		if leaf.Failure != nil {
-			failing = evaluation.Table.Or(failing, leaf.Guard)
+			failing = append(failing, leaf.Guard)
 		}
 	}
 	first := &s.result.Damage[0]
-	first.Assumptions = append(evaluation.CompleteRules(failing, s.listRestartRules()), first.Assumptions...)
+	first.Assumptions = append(evaluation.CompleteRules(failing, guard.True, s.listRestartRules()), first.Assumptions...)
 }
 
 // searchPlacements restarts after crash in each placement of what the restart creates, and reports whether a second crash fails.

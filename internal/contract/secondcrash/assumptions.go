@@ -68,24 +68,24 @@ func (e *Evaluation) assignOrdinals(calls []restartCall, operations []assumption
 	}
 }
 
-// CompleteRules returns the rules that, with those in texts, leave no pair of failing, or else assumption.None. Each
-// remaining pair gives a rule, which is copied to the calls that differ only in numbers, such as ranks.
-func (e *Evaluation) CompleteRules(failing guard.Guard, texts []string) (added []string) {
+// CompleteRules returns the rules that, with those in texts, leave no pair of guards in domain, or else assumption.None.
+// Each remaining pair gives a rule, which is copied to the calls that differ only in numbers, such as ranks.
+func (e *Evaluation) CompleteRules(guards []guard.Guard, domain guard.Guard, texts []string) (added []string) {
 	calls, operations := e.listCalls()
 	templates := slices.Clip(texts)
 	for round := range ruleLimit {
-		remainder := e.Table.And(failing, e.testRules(calls, operations, slices.Concat(texts, added)))
-		pair, answer := e.findPair(remainder)
+		remainder := e.Table.And(domain, e.testRules(calls, operations, slices.Concat(texts, added)))
+		pair, answer := e.findPair(guards, remainder)
 		if answer == guard.Unsatisfiable {
 			return assumption.NewRules(texts...).ListMissing(added)
 		} else if answer == guard.Unknown {
 			break
 		}
 		if round > 0 { // The copies of texts usually suffice.
-			if kill, answer := e.findKill(remainder); answer == guard.Satisfiable {
+			if kill, answer := e.findKill(guards, remainder); answer == guard.Satisfiable {
 				pair = kill
 			}
-			rule, isFound := e.describeViolation(calls, operations, e.shrinkPair(pair, remainder))
+			rule, isFound := e.describeViolation(calls, operations, e.shrinkPair(pair, e.Table.And(e.Table.Or(guards...), remainder)))
 			if !isFound || slices.Contains(templates[len(texts):], rule) {
 				break
 			}

@@ -45,7 +45,7 @@ func (e *Evaluation) ListCandidates() (candidates []Candidate, limits []task.Lim
 		assertions[source] = append(assertions[source], leaf.Guard)
 	}
 	for _, source := range sources {
-		found, isDecided := e.listCauses(e.Table.Or(assertions[source]...))
+		found, isDecided := e.listCauses(assertions[source])
 		for _, pair := range found {
 			candidates = append(candidates, e.describePair(pair, source))
 		}
@@ -82,19 +82,26 @@ func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
 	return guards
 }
 
-// findPair returns the smallest pair of a cube that implies the conjunction of conditions.
-func (e *Evaluation) findPair(conditions ...guard.Guard) (persistence.Set, guard.Answer) {
+// findPair returns the smallest pair of a cube that implies condition and one of guards. It decides one guard at a time,
+// because each conflict in their union would propagate through the clauses of all.
+func (e *Evaluation) findPair(guards []guard.Guard, condition guard.Guard) (pair persistence.Set, result guard.Answer) {
 	var cube guard.Cube
-	answer := e.Table.NewSolver().Solve(e.Table.And(conditions...), e.solverBudget, &cube)
-	if answer == guard.Unknown { // The searches that exceed their budget then take two budgets in all.
-		e.solverBudget /= 2
+	solver := e.Table.NewSolver()
+	for _, failing := range guards {
+		e.Table.ForgetClauses()
+		switch answer := solver.Solve(e.Table.And(failing, condition), e.solverBudget, &cube); answer {
+		case guard.Satisfiable:
+			return e.closeCube(cube), answer
+		case guard.Unknown: // The searches that exceed their budget then take two budgets in all.
+			e.solverBudget, result = e.solverBudget/2, answer
+		}
 	}
-	return e.closeCube(cube), answer
+	return e.Table.GetGraph().NewSet(), result
 }
 
-// findKill is findPair for the pairs of failing whose second crash loses nothing. Without the losses, the sectors of a write
+// findKill is findPair for the pairs whose second crash loses nothing. Without the losses, the sectors of a write
 // have one condition, so that a proof need not visit each.
-func (e *Evaluation) findKill(failing guard.Guard) (persistence.Set, guard.Answer) {
+func (e *Evaluation) findKill(guards []guard.Guard, condition guard.Guard) (persistence.Set, guard.Answer) {
 	if e.removeLosses == nil {
 		e.removeLosses = e.Table.NewSubstitution(func(node persistence.Node) guard.Guard {
 			if e.crash.getLossNode(0) <= node && node < e.crash.getLossNode(e.crash.variableCounts.losses) {
@@ -103,7 +110,11 @@ func (e *Evaluation) findKill(failing guard.Guard) (persistence.Set, guard.Answe
 			return e.Table.NewLiteral(node)
 		})
 	}
-	return e.findPair(e.removeLosses(failing))
+	var kills []guard.Guard
+	for _, failing := range guards {
+		kills = append(kills, e.removeLosses(failing))
+	}
+	return e.findPair(kills, e.removeLosses(condition))
 }
 
 func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
@@ -115,21 +126,21 @@ func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
 	return pair
 }
 
-// listCauses returns one pair of failing per cause, and whether it has no other.
-func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, isDecided bool) {
-	lossless := e.listLosslessGuards()
-	for pair, answer := e.findKill(failing); answer == guard.Satisfiable; pair, answer = e.findKill(failing) {
-		pairs, failing = append(pairs, pair), e.Table.And(failing, e.testLastSite(pair).Not())
+// listCauses returns one pair of guards per cause, and whether they have no other.
+func (e *Evaluation) listCauses(guards []guard.Guard) (pairs []persistence.Set, isDecided bool) {
+	lossless, remaining := e.listLosslessGuards(), guard.True
+	for pair, answer := e.findKill(guards, remaining); answer == guard.Satisfiable; pair, answer = e.findKill(guards, remaining) {
+		pairs, remaining = append(pairs, pair), e.Table.And(remaining, e.testLastSite(pair).Not())
 	}
 	for {
-		pair, answer := e.findPair(failing)
+		pair, answer := e.findPair(guards, remaining)
 		if answer != guard.Satisfiable {
 			return pairs, answer == guard.Unsatisfiable
 		}
 		kept, passingConditions := guard.True, []guard.Guard(nil)
 		for _, losesNothing := range lossless {
 			if !e.Table.Evaluate(losesNothing, pair) {
-				smaller, answer := e.findPair(failing, kept, losesNothing)
+				smaller, answer := e.findPair(guards, e.Table.And(remaining, kept, losesNothing))
 				if answer != guard.Satisfiable {
 					passingConditions = append(passingConditions, losesNothing)
 					continue
@@ -138,7 +149,7 @@ func (e *Evaluation) listCauses(failing guard.Guard) (pairs []persistence.Set, i
 			}
 			kept = e.Table.And(kept, losesNothing)
 		}
-		pairs, failing = append(pairs, pair), e.Table.And(failing, e.Table.Or(passingConditions...))
+		pairs, remaining = append(pairs, pair), e.Table.And(remaining, e.Table.Or(passingConditions...))
 	}
 }
 
@@ -197,9 +208,9 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 
 // FindFirstCrash returns the first crash of a pair in failing. It prefers a pair whose second crash is a kill.
 func (e *Evaluation) FindFirstCrash(failing guard.Guard) (persistence.Set, guard.Answer) {
-	pair, answer := e.findKill(failing)
+	pair, answer := e.findKill([]guard.Guard{failing}, guard.True)
 	if answer != guard.Satisfiable {
-		pair, answer = e.findPair(failing)
+		pair, answer = e.findPair([]guard.Guard{failing}, guard.True)
 	}
 	return e.getFirstCrash(pair), answer
 }
