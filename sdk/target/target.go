@@ -43,7 +43,7 @@ func Serve(buildProgram ProgramBuilder) error {
 func (d Definition) Serve() error {
 	runtime.GOMAXPROCS(1)
 	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
-	heap.LimitGarbage(heap.TargetBallastSize)
+	heap.LimitGarbage(heap.TargetGarbageSize)
 	runtime.MemProfileRate = 0 // The recorder links the heap profiler, which would unwind a stack for every 512 KiB.
 	// A blocking read would hold the only processor until the runtime's monitor thread takes it away.
 	if err := unix.SetNonblock(unix.Stdin, true); err != nil {

@@ -12,8 +12,8 @@ import (
 // Above largeGarbageSize, it is at most the live heap.
 const largeGarbageSize, liveHeapDivisor, scannedHeapFactor = 64 << 20, 8, 3
 
-// RecorderGarbageSize is the minimumGarbageSize of a process that records.
-const RecorderGarbageSize = 16 << 20
+// The minimumGarbageSize of a process that records, and of one that explores or replays; see journal/night-total.md.
+const RecorderGarbageSize, TargetGarbageSize = 32 << 20, 64 << 20
 
 var prefersCollections atomic.Bool
 
