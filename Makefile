@@ -14,12 +14,10 @@ PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs .
 build:
 	$(BUILD) -o bin/ ./cmd/...
 
-# The skipped scenario injects its faults one at a time, which takes minutes on any machine.
-# TestQuickJobs runs five clusters at once. Two cores suffice for four of them, or for the longest, without another package.
+# The fault scenarios run without another package, so that two cores suffice. The skipped one injects its faults in turn, which takes minutes.
 test:
-	$(TEST) -run '^TestQuickJobs$$/^builds' ./test/fault
-	$(TEST) -run '^TestQuickJobs$$' -skip '^TestQuickJobs$$/^builds' ./test/fault
-	$(TEST) -skip '^Test(PromisesHoldUnderFaults|QuickJobs)$$' $(PACKAGES)
+	$(TEST) -short -skip '^TestPromisesHoldUnderFaults$$' ./test/fault
+	$(TEST) -short -skip '^Test(PromisesHoldUnderFaults|QuickJobs)$$' ./...
 
 test-all:
 	$(TEST) $(PACKAGES)

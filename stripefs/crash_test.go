@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/workload"
 	"lakemoor.example/crashcut/test/stripefstest"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 var workloadCount = flag.Int("workloads", 12, "number of random workloads per model in TestRacingCallsKeepTheContract")
@@ -117,6 +118,7 @@ func newRacingProgram(seed uint64) stripefstest.Program {
 }
 
 func TestRacingCallsKeepTheContract(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	models := persistence.GetModelNames()
 	for _, model := range models {
@@ -139,6 +141,7 @@ func TestRacingCallsKeepTheContract(t *testing.T) {
 // TestNarrowCrashWindows runs the short sequences whose failing states a random workload rarely
 // reaches. In the tree of setUpTree, /a and /c are on one metadata server and /b on the other.
 func TestNarrowCrashWindows(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for name, run := range map[string]func(*stripefs.Session) error{
 		"a new entry replaces a durable one": func(s *stripefs.Session) error {

@@ -142,6 +142,7 @@ func runEveryChange(t *testing.T, cluster *faultyCluster, expected, fault string
 }
 
 func TestRestartAtAnyMessageChangesNoResult(t *testing.T) {
+	testutil.SkipLongTest(t)
 	runOnFaultModels(t, func(t *testing.T, model string, trees []string) {
 		for faultIndex, remainingCount := 0, -1; remainingCount < 0; faultIndex++ {
 			cluster := startFaultyCluster(t, model)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func generateNight(t *testing.T, options Options) []Workload {
@@ -23,6 +24,7 @@ func generateNight(t *testing.T, options Options) []Workload {
 }
 
 func TestNightHasTheLabsShape(t *testing.T) {
+	testutil.SkipLongTest(t)
 	workloads := generateNight(t, Options{Seed: 1, Count: 300, Scale: 1, WithoutRestarts: true})
 	var calls, bytes, ranks []int
 	var totalBytes, brokenCount, resubmissionCount int

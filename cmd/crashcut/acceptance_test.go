@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const syncedWriteFunction = `
@@ -63,6 +65,7 @@ func (w *workspace) writeRisks(arguments ...string) {
 }
 
 func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, test := range map[string]struct{ source, old, replacement string }{
 		"pointer one step early": {pointerScript, "lead = 0", "lead = 1"},
 		"behind a fail":          {stoppingPointerScript, "lead = 0", "lead = 1"},
@@ -82,6 +85,7 @@ func TestAcceptedEarlyCallCoversNoFurtherDamage(t *testing.T) {
 }
 
 func TestAcceptedMissingSyncOfOneStepCoversNoOtherStep(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const source = `def run(io, rank):
     for step in range(3):
         file = io.create("/restart.%d" % step, stripe_count = 1)
@@ -106,6 +110,7 @@ def check(io):
 }
 
 func TestAcceptedMissingSyncOfOneRankCoversNoOtherRank(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const source = `ranks = 2
 def run(io, rank):
     file = io.create("/part.%d" % rank, stripe_count = 1)

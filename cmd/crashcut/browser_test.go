@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/test/browser"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // markupName would add an element to the page, and end its data, if it were not kept as text.
@@ -27,6 +28,7 @@ func waitForTimeline(b browser.Browser) {
 }
 
 func TestReportFileInBrowser(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	b := browser.Start(t)
 	w.writeFile("in/"+markupName+".star", w.readFile("in/broken.star"))
@@ -74,6 +76,7 @@ func (w *workspace) forwardPort(getDestination func() string) string {
 }
 
 func TestLivePageInBrowser(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	b := browser.Start(t)
 	w.startCluster()

@@ -11,6 +11,7 @@ import (
 
 // The expected causes and files are model-labelled.
 func TestCauseAndFilesAgreeWithTheReplay(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, expected := range map[string]struct{ firstCall, file string }{
 		"short_state":    {"write /state.1", "/state.1"},
 		"racing_unlink":  {"unlink /chunk", "/chunk"},

@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestFindingIsReportedReplayedAndVerified(t *testing.T) {
@@ -104,6 +105,7 @@ func TestCountMatchesAVector(t *testing.T) {
 }
 
 func TestInvalidInputsDoNotStopTheOthers(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runCommand(0, "record", "in/fixed.star")
 	w.runCommand(0, "record", "in/fixed.star", "--output-directory", "other", "--target", filepath.Join(binaryDirectory, otherTargetName))
@@ -184,6 +186,7 @@ func TestBaselineAndAcceptedRisks(t *testing.T) {
 }
 
 func TestStoppedCheckIsIncomplete(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	arguments := append([]string{"check", "--json", "-j", "2", "long.star"}, w.writeLongWorkload()...)
 	requireIncomplete := func(jobReport report.Report, reason string) {

@@ -12,6 +12,7 @@ import (
 
 // A script is named NAME.STATUS.star. The expected statuses are model-labelled.
 func TestBothEnginesGiveTheStatusOfSequentialEvaluation(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for _, path := range testutil.RequireValue(filepath.Glob("testdata/check_verdicts/*.star"))(t) {
 		fields := strings.Split(filepath.Base(path), ".")
 		t.Run(fields[0], func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // opaqueCheck has 2^10 results, because of the slice with a step. It fails only if five particular sectors are lost.
@@ -22,6 +23,7 @@ def check(io):
 `
 
 func TestContinuedJobEndsAsOneWithAHighBudget(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("opaque.star", opaqueCheck)
@@ -50,6 +52,7 @@ func TestContinuedJobEndsAsOneWithAHighBudget(t *testing.T) {
 }
 
 func TestUnitsOfAContinuationFollowItsWork(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	for name, test := range map[string]struct {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFilesOfACheckThatNamesNone(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	expected := map[string]string{
 		"copy_in_restart": "/log /my state", "early_marker": "/a /b", "ignored_log": "/a /b",

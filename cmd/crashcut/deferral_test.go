@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestLargeScriptIsRecordedInSeveralUnitsAndCanBeContinued(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	continueLargeScript(t, w, 1)
@@ -40,6 +42,7 @@ def run(io, rank):
 }
 
 func TestErrorOfALargeScriptNamesItsLine(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("large.star", "ranks = 2\ndef run(io, rank):\n    [io.exists('/f') for _ in range(5100)]\n    io.open('/f')\n")
 	w.requireText(w.runCommand(2, "check", "large.star").stderr, "large.star:4")

@@ -17,6 +17,7 @@ func TestUmaskChangesNoVerdict(t *testing.T) {
 }
 
 func TestCheckReadsTheBaselineBatch(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeHelperScript("a.star")

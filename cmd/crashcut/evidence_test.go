@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // markedScript does not sync /b.
@@ -41,6 +43,7 @@ ASSERTION
 `
 
 func TestVerifyDistinguishesFixesFromWeakerChecks(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const assertion, removal = `    if not io.holds("/data", 0, "data"): fail("lost")`, `io.unlink("/journal")`
 	const sync = `io.fsync(io.open("/data")); ` + removal
 	type edit struct {

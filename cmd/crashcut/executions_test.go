@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/count/listing"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // missingBarrierWorkload needs the global publisher. Only a delay of another rank breaks its check.
@@ -46,6 +47,7 @@ def check(io):
 `
 
 func TestFurtherExecutionsFindWhatTheFirstHides(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("placement.star", placementWorkload)
 	for publisher := range 3 {
@@ -74,6 +76,7 @@ func TestFurtherExecutionsFindWhatTheFirstHides(t *testing.T) {
 }
 
 func TestStatesOfAllExecutionsHaveConsecutiveIndexes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("barrier.star", "publisher = 0"+missingBarrierWorkload)
 	w.runCommand(0, "record", "barrier.star")
@@ -97,6 +100,7 @@ func TestStatesOfAllExecutionsHaveConsecutiveIndexes(t *testing.T) {
 }
 
 func TestProgramIsTheCheckOfItsOwnTraces(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runShell(`mkdir module && cd module && cp "$1/examples/gorestart/main.go" "$1/go.mod" "$1/go.sum" .
 		go mod edit -module model.example -require lakemoor.example/crashcut@v0.0.0 -replace "lakemoor.example/crashcut=$1"

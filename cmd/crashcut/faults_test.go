@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/recorder/faults"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // syncingScript has a placeholder for the sync of its file.
@@ -24,6 +25,7 @@ def check(io):
 `
 
 func TestIgnoredErrorFailsOnlyWithFaults(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("ignored.star", fmt.Sprintf(syncingScript, 100, "io.attempt(io.fsync, file)"))
 	w.writeFile("handled.star", fmt.Sprintf(syncingScript, 100, "io.fsync(file)"))
@@ -107,6 +109,7 @@ def run(io, rank):
 }
 
 func TestPollOutlastsTheRestartableServers(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("poll.star", `
 ranks = 2
@@ -140,6 +143,7 @@ func main() {
 `
 
 func TestGoProgramIsRecordedWithFaults(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("main.go", ignoringProgram)
 	w.runShell(`cp "$1/go.mod" "$1/go.sum" .

@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
 
 func TestRunBudgetDoesNotChangeAnExplicitJob(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	arguments := []string{"check", "in/broken.star", "--json", "--engine", "explicit", "--state-budget", "500", "--executions", "1"}
 	expected := w.parseReports(w.runCommand(1, arguments...).stdout, 1)

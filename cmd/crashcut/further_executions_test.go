@@ -12,6 +12,7 @@ import (
 )
 
 func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, flags := range map[string]string{
 		"same_path": "", "single_rank_rename": "--executions 1", "joined_directories": "", "shared_storage": "--model ext4-journal",
 		"role_from_reads": "", "role_in_helper": "", "middle_rank_last": "--executions 12", "read_before_sync": "", "cleanup_race": "",
@@ -32,6 +33,7 @@ func TestBugsThatNeedAPlacementOrARaceAreFound(t *testing.T) {
 }
 
 func TestWaitLoopThatWritesPasses(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("input.star", `ranks = 2
 def run(io, rank):
@@ -57,6 +59,7 @@ func TestLimitOfTheContractGraphIsUnknownUntilTheRunBudgetRises(t *testing.T) {
 }
 
 func TestRecorderJudgesALateRaceUnderTheContractOfTheJob(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("input.star", readFurtherExecutionsCase(t, "late_race_contract"))
 	w.runCommand(0, "check", "input.star")
@@ -64,12 +67,14 @@ func TestRecorderJudgesALateRaceUnderTheContractOfTheJob(t *testing.T) {
 }
 
 func TestReadOnlyRestartIsInterpretedOnTheContractGraph(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1))
 	w.requireText(w.runCommand(3, "check", "input.star").stdout, "--run-budget")
 }
 
 func TestRestartThatEnumeratesOnTheContractGraphDoesNotPass(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("input.star", strings.Replace(readFurtherExecutionsCase(t, "many_listings"), "def check", "def restart", 1)+"    io.create('/index')\n")
 	w.requireText(w.runCommand(3, "check", "input.star", "--skip-fix-tests").stdout, "--run-budget")
@@ -84,6 +89,7 @@ func TestBugThatNeedsTwoRacesAtOnceDoesNotPass(t *testing.T) {
 }
 
 func TestAcceptedFailureHidesNoScheduleOfItsLine(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	source := readFurtherExecutionsCase(t, "two_causes_at_one_line")
 	w.writeFile("control.star", strings.Replace(source, "# The sync is missing.", `io.fsync_dir("/")`, 1))

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // flagScript fails at one line for CONDITION, and for a listing that needs ranks 1, 3 and 5 to run ahead.
@@ -40,6 +42,7 @@ func listFindingTitles(t *testing.T, source string) (titles []string) {
 }
 
 func TestFailureAtTheStartOrEndHidesNoOtherCause(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, source := range map[string]string{
 		"start": formatFlagScript("create_log", "create_flag", `not io.exists("/log")`),
 		"end":   formatFlagScript("create_flag", "create_log", `io.exists("/log")`),
@@ -63,6 +66,7 @@ def check(io):
 
 // In each pair, both scripts fail in the same interval, and only the second has a further mistake inside it.
 func TestAcceptanceCoversNoCauseInsideItsInterval(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const rewriteScript = `def setup(io):
     for path in ["/stamp", "/model"]:
         io.write(io.create(path), 0, "data")

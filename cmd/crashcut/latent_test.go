@@ -68,6 +68,7 @@ def check(io):
 }
 
 func TestLatentFindingNamesTheSyncThatAnotherModelNeeds(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, expectedFix := range map[string]string{
 		"create":  "Call fsync_dir on / after the create of /data.",
 		"rename":  "Call fsync_dir on / after the rename of /tmp (a.star:5) and before the unlink of /old (a.star:7).",
@@ -90,6 +91,7 @@ func TestLatentFindingNamesTheSyncThatAnotherModelNeeds(t *testing.T) {
 }
 
 func TestClusterReportsTheSameLatentFindings(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeFile("a.star", strings.Replace(latentScripts["create"], "SYNC", "pass", 1))
 	expected := w.parseReports(w.runCommand(0, "check", "a.star", "--json").stdout, 1)[0].LatentFindings

@@ -54,6 +54,7 @@ func (w *workspace) startWorker(name, shellSetup string, flags ...string) {
 }
 
 func TestOnlyHermeticResultsAreReused(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.importWrappedChecker()
 	w.startCommand("cluster", "up", "--coordinators", "1", "--workers", "1", "--data-directory", "cluster", "--sandbox-read",
@@ -75,6 +76,7 @@ func TestOnlyHermeticResultsAreReused(t *testing.T) {
 }
 
 func TestConditionOfAWorkerIsNoVerdict(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.importWrappedChecker()
 	w.startCluster() // Its workers cannot read the validator.

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // runWithOutputFile runs crashcut with its standard output appended to the file at path.
@@ -27,6 +29,7 @@ func TestJUnitIsAppendedToStandardOutput(t *testing.T) {
 }
 
 func TestChangesListAFindingThatAnotherJobStillHas(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeHelperScript("ice.star")
 	w.writeHelperScript("ocean.star")

@@ -7,6 +7,7 @@ import (
 )
 
 func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
 	w.runCommand(0, "record", "--output", "arguments.trace", "--", "./fields", "-fields=2")
@@ -43,6 +44,7 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 }
 
 func TestGoProgramWritesOnlyToItsOwnDirectory(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
 	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-fields=2", "-log=run.log")

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestBugsThatNeedARaceVariantAreFound(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for _, name := range []string{"unsynced_name", "canceling_races", "retry_limit", "repeated_read"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)

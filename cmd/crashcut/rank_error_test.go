@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // delayedRanksScript makes ranks 1 and 2 late in the first execution, so that only further ones have their errors.
@@ -18,6 +20,7 @@ def run(io, rank):
 `
 
 func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const changes = `    if rank == 0:
         io.mkdir("/a")
         io.mkdir("/b")
@@ -64,6 +67,7 @@ func TestAcceptedRankErrorCoversNoOther(t *testing.T) {
 }
 
 func TestAcceptedRaceCoversNoFurtherError(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const source = delayedRanksScript + `    if rank == 0:
         io.mkdir("/a")
     elif rank == 1:

@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
 
 func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster("--maximum-retained-jobs", "1")
 	const script = "def run(io, rank):\n    io.mkdir('/a')\n"
@@ -24,6 +29,7 @@ func TestBatchDoesNotPassAfterARejectedResubmission(t *testing.T) {
 }
 
 func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("a.star", "def run(io, rank:\n")
@@ -35,6 +41,7 @@ func TestBatchDoesNotPassAfterARejectionUnderAnotherContract(t *testing.T) {
 }
 
 func TestBatchPassesAfterTheCorrectionOfAModule(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("job.star", "load('library.star', 'NAME')\ndef run(io, rank):\n    io.mkdir(NAME)\n")
@@ -56,6 +63,7 @@ func TestManifestIsBounded(t *testing.T) {
 }
 
 func TestBatchDoesNotPassWithoutAMissingArgument(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.runCommand(2, "submit", "--batch", "night", "in/fixed.star", "later/fixed.trace", "later", "typo.star")

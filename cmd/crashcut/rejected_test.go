@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
 
 func TestTotalsCountInvalidInputs(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("syntax.star", "def run(io, rank:\n")

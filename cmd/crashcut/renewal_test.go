@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const authorityFlag = "--authority=cluster/credentials/authority.json"
 
 func TestAuthorityIsRotatedWithoutARestart(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.issueCredential("ada", "developer", "stale.json")
@@ -31,6 +33,7 @@ func TestAuthorityIsRotatedWithoutARestart(t *testing.T) {
 }
 
 func TestWorkerExitsWhenItsCredentialIsNoLongerRenewed(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const lifetime = 8 * time.Second
 	w := newWorkspace(t)
 	w.startCluster()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // restoreCluster renames the directory of the stopped cluster to "abandoned", and restores sources at its addresses.
@@ -25,6 +26,7 @@ func (w *workspace) issueCredential(name, role, path string) {
 }
 
 func TestRevocationsOutlastARestore(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	runWithCluster := func(name string, test func(*workspace)) {
 		t.Run(name, func(t *testing.T) {

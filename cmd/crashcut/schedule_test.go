@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // copyScheduleCase copies a script of testdata/schedules to the workspace.
@@ -48,6 +50,7 @@ func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
 }
 
 func TestOneExecutionStillCoversAllSchedulesAndPlacements(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.copyScheduleCase("placement.star")
 	coverage := w.parseReports(w.runCommand(1, "check", "placement.star", "--json", "--executions", "1").stdout, 1)[0].Coverage

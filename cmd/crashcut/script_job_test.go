@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const scriptWithModule = `load("library/save.star", "save")
@@ -23,6 +24,7 @@ def check(io):
 `
 
 func TestWorkersRecordSubmittedScripts(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.requireSuccess(os.MkdirAll(w.getPath("my scripts/library"), 0o755))
 	w.writeFile("my scripts/main.star", scriptWithModule)
@@ -77,6 +79,7 @@ def check(io):
 `
 
 func TestEqualInputsShareAJobAndKeepTheirReports(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.requireSuccess(os.Mkdir(w.getPath("scripts"), 0o755))
 	broken := strings.Replace(scriptWithChecksum, "==", "!=", 1)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const markingWorkload = `def run(io, rank):
@@ -24,6 +26,7 @@ func (w *workspace) requireScriptOutput(source string, expectedStatus int, expec
 }
 
 func TestCheckThatCannotFailIsAnError(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.requireScriptOutput(markingWorkload+"def check(io): return io.holds('/a', 0, 'hello')", 5, "job.star:4: check returned False")
 	w.requireScriptOutput(markingWorkload+"def test(io, path): return io.exists(path)\ndef check(io): io.for_each(['/a'], test)",
@@ -36,6 +39,7 @@ func TestCheckThatCannotFailIsAnError(t *testing.T) {
 }
 
 func TestInterpreterErrorIsAMistakeOnlyWithoutACrash(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	for _, name := range []string{"check", "restart"} {
 		prefix := markingWorkload + "def " + name + "(io): entry = ['a', 1]; io.exists('/a') "
@@ -65,6 +69,7 @@ def check(io):
 }
 
 func TestCoverageNamesUnmarkedLabels(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const check = "def check(io): io.reached('step %d' % 2) or io.reached('step %d' % 1) and io.size('/a')"
 	w := newWorkspace(t)
 	w.requireScriptOutput(markingWorkload+"    io.fsync_dir('/'); io.mark('step 1')\n"+check, 0, "never marked: step 2")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // largeWorkload has enough sectors for several units. Only the ranks in unsynced skip their fsync.
@@ -31,6 +32,7 @@ def check_part(io, rank):
 `
 
 func TestShardsTogetherFindEveryBrokenFileLocallyAndOnACluster(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	// A check that may parse a file is explored in six shards.
 	sharded := strings.Replace(largeWorkload, "def check(io):\n", "def check(io):\n    io.exists('/x') and io.read_file('/x').split()\n", 1)
@@ -68,6 +70,7 @@ func TestShardsTogetherFindEveryBrokenFileLocallyAndOnACluster(t *testing.T) {
 }
 
 func TestMediumTraceIsExploredOnceEvenIfItExhaustsTheRunBudget(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	medium := strings.NewReplacer("6500", "2500", "[2, 7]", "[]").Replace(largeWorkload)
 	w.writeFile("compare.star", medium)

@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestInputReplacesNoSiblingWithItsNameAndCheck(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.runCommand(0, "nodes", "drain", "worker-1", "worker-2")

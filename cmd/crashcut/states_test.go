@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/count/listing"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 type listedState struct {
@@ -29,6 +30,7 @@ func (w *workspace) listStates(arguments ...string) (entries []listedState) {
 }
 
 func TestStatesListsEachStateOnce(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writePattern("log.star", "append_log", night.Parameters{Bug: "no_sync", Ranks: 1, Steps: 2, Writes: 1, TransferSize: 5000, StripeCount: 2, StripeSize: 4096})
 	w.runCommand(0, "record", "log.star", "--output-directory", ".")

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestStatusPrintsTheAssumptions(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.writeFile("sets.star", `def run(io, rank):

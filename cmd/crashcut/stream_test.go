@@ -5,9 +5,12 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSubmitPrintsAReportWhileAnotherJobRuns(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	flags := w.writeLongWorkload()

@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestSubmitReportsWhatCheckReports(t *testing.T) {
@@ -94,6 +95,7 @@ func TestUnreachableServiceIsAnError(t *testing.T) {
 }
 
 func TestResubmissionReplacesAJobOfItsBatch(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	replaced := w.parseReports(w.runCommand(1, "submit", "in/broken.star", "--batch", "night", "--json").stdout, 1)[0]
@@ -108,6 +110,7 @@ func TestResubmissionReplacesAJobOfItsBatch(t *testing.T) {
 }
 
 func TestReplacementDependsOnNeitherSpellingNorTiming(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	w.runCommand(0, "nodes", "drain", "worker-1", "worker-2")
@@ -131,6 +134,7 @@ func TestReplacementDependsOnNeitherSpellingNorTiming(t *testing.T) {
 }
 
 func TestLabelAndPriorityChangeNoJobID(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	submit := []string{"submit", "in/fixed.star", "--batch", "night", "--json"}

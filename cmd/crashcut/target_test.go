@@ -27,6 +27,7 @@ func (w *workspace) findWitness(directory string) string {
 }
 
 func TestTargetFromAnotherModuleDeclaresContractsAndCalls(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runShell(`go build -C "$1/examples/kvstore" -buildvcs=false -o "$PWD/kvstore" . && ./kvstore puts.trace`)
 	passed := w.parseReports(w.runCommand(0, "check", "--target", "kvstore", "puts.trace", "--json").stdout, 1)[0]
@@ -41,6 +42,7 @@ func TestTargetFromAnotherModuleDeclaresContractsAndCalls(t *testing.T) {
 
 // The copy of stripefs is in another module, and its recovery trims no chunk.
 func TestCorrectedRecoveryAppliesToAWitness(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.runShell(`mkdir copy && cd copy && cp -R "$1/stripefs" "$1/checkpoint" "$1/go.mod" "$1/go.sum" . && cp -R "$1/cmd/stripefs" main
 		go mod edit -module copy.example -require lakemoor.example/crashcut@v0.0.0 -replace "lakemoor.example/crashcut=$1"
@@ -54,6 +56,7 @@ func TestCorrectedRecoveryAppliesToAWitness(t *testing.T) {
 }
 
 func TestMissingBuildComesFromTheCluster(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.startCluster()
 	otherTarget := filepath.Join(binaryDirectory, otherTargetName)

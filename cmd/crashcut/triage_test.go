@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // sharedHelperScript publishes two files through one helper, and syncs only /restart.
@@ -40,6 +41,7 @@ func (w *workspace) requireSubstrings(text string, expected ...string) {
 }
 
 func TestAcceptanceCoversOnlyWhatWasAccepted(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeHelperScript("a.star")
 	w.writeRisks("a.star")
@@ -60,6 +62,7 @@ func TestAcceptanceCoversOnlyWhatWasAccepted(t *testing.T) {
 }
 
 func TestFixedNeedsEvidence(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeHelperScript("a.star")
 	w.writeFile("baseline.json", w.runCommand(1, "check", "a.star", "--json", "--witness-directory", "witnesses").stdout)
@@ -80,6 +83,7 @@ func TestFixedNeedsEvidence(t *testing.T) {
 }
 
 func TestEveryInputIsAccountedFor(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.requireSuccess(os.MkdirAll(w.getPath("batch/nested"), 0o700))
 	longName := strings.Repeat("é", 122) + "x"
@@ -109,6 +113,7 @@ func TestOutputFileIsReplacedAtomically(t *testing.T) {
 }
 
 func TestTriageFlagsChangeNoResult(t *testing.T) {
+	testutil.SkipLongTest(t)
 	w := newWorkspace(t)
 	w.writeHelperScript("a.star")
 	runJob := func(status int, flags ...string) report.Report {

@@ -51,6 +51,7 @@ func describeTree(t *testing.T, client *stripefs.Client, root, prefix string) (d
 }
 
 func TestCallWithLockIsAtomicIfItsClientStopsAtAnyExchange(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for name, call := range lockingCalls {
 		t.Run(name, func(t *testing.T) {

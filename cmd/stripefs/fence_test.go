@@ -26,6 +26,7 @@ func (r *pausedRank) Exchange(requests []wire.Request) ([][]byte, error) {
 }
 
 func TestPausedSaveChangesNoStepOfItsSuccessor(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, layout := range []checkpoint.Layout{checkpoint.FilePerRank, checkpoint.SharedFile} {
 		for pausedIndex := range 2 {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOrderOfTracedProgramsOnStripefs(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	testutil.RequirePrograms(t, "python3", "tee")
 	programPath, err := filepath.Abs("testdata/order.py")

@@ -60,6 +60,7 @@ func checkInput(t *testing.T, expected []string, arguments ...string) report.Rep
 }
 
 func TestTracedPrograms(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, test := range []struct {
 		program, example, variant string
@@ -85,6 +86,7 @@ func TestTracedPrograms(t *testing.T) {
 }
 
 func TestStripefsUnderTheTracerAgreesWithTheSDK(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const workload = "stripefs/replace.star"
 	tracePath, expected := filepath.Join(t.TempDir(), "traced.trace"), []string{"order write rename"}

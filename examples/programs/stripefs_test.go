@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -35,6 +37,7 @@ func traceScript(t *testing.T, diskFlag, checkerName, checker, script string) st
 
 // Both kinds of checker state one invariant, so the read-set search and the lazy evaluator must agree wherever both finish.
 func TestCheckerProgramAndScriptAgree(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const syncedWrites = "write 0 ,fsync & write 1 ,fsync; wait; "
 	for name, test := range map[string]struct {

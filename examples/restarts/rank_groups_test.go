@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // rankSource takes a statement for run, two for restart and one for check. Its calls of open give each rank a unit of its own.
@@ -62,6 +64,7 @@ func checkRankSource(t *testing.T, statements ...any) (report rankReport) {
 }
 
 func TestDependentRanksGetTheReportOfIndependentOnes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const sync, skippedSync, dependence = "io.fsync(file)", "rank == 1 or io.fsync(file)", `io.list_dir("/")`
 	for _, test := range []struct{ runSync, restartSync, expectedTitle string }{

@@ -36,6 +36,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestVerdictsMatchFileNames(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	paths, err := filepath.Glob("*.star")
 	if err != nil || len(paths) == 0 {

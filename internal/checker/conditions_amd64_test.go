@@ -77,6 +77,7 @@ func describeRun(runner *Runner, img *image.Image) (description string, isVerdic
 }
 
 func TestFilesOfOneRunDoNotReachTheNext(t *testing.T) {
+	testutil.SkipLongTest(t)
 	cases := map[string]string{
 		python + "os.mkdir('work'); os.access('/crashcut/fork', 0); os.mkdir('work/copy')":                                             "pass",
 		python + "open('state', 'w').close(); os.access('/crashcut/fork', 0); assert not open('state').read(); os.system('id >state')": "pass",
@@ -112,6 +113,7 @@ func TestForkKeepsProcessAndThreadIDs(t *testing.T) {
 }
 
 func TestMultiprocessingWorks(t *testing.T) {
+	testutil.SkipLongTest(t)
 	cases := map[string]string{
 		python + "import multiprocessing; worker = multiprocessing.Process(target=os.listdir, args=(sys.argv[1],))" + useImage +
 			"worker.start(); worker.join(); sys.exit(worker.exitcode)": "pass",

@@ -4,10 +4,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // Each workload in testdata/advice starts with a part of the advice for its finding, for which no fix can be verified.
 func TestUntestedAdviceNamesTheFaultyCode(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const directory = "testdata/advice"
 	for _, result := range runCheck(t, exitFailed, directory) {

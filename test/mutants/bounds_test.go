@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // equalFilesSource takes a last statement.
@@ -21,6 +22,7 @@ const equalFilesSource = `def run(io, rank):
 
 // The targets have three bugs, and each workload reaches one.
 func TestBoundsOfTheOracle(t *testing.T) {
+	testutil.SkipLongTest(t)
 	targetPath := buildEditedTarget(t, slices.Concat(
 		newReadEdit("if file.Layout.StripeCount == 3 && len(buffer) > 16000 { buffer = buffer[:16000] }"),
 		// A directory stays on the server of its parent, and metadata1 never advances its epoch.
@@ -81,6 +83,7 @@ func TestBoundsOfTheOracle(t *testing.T) {
 }
 
 func TestExplicitEngineSearchesSecondCrashes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	path := writeWorkload(t, readRestartCase(t, "second_crash_one_sector"))
 	expected := runCheck(t, exitFailed, "--skip-fix-tests", path)[0]
@@ -91,6 +94,7 @@ func TestExplicitEngineSearchesSecondCrashes(t *testing.T) {
 }
 
 func TestDirectoryThatRestartCreatesIsPlacedApart(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `def run(io, rank):
     io.create("/job")
@@ -113,6 +117,7 @@ def check(io):
 
 // By default, /0 and /10 start on one storage server.
 func TestFileThatRestartCreatesIsPlacedApart(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `def run(io, rank):
     io.mark("started")
@@ -131,6 +136,7 @@ def check(io):
 }
 
 func TestFirstSaveIntoACopiedCheckpointIsRepeated(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = savedSetupSource + `    io.mkdir("/branch")
     io.mkdir("/branch/step-1.checkpoint")
@@ -147,6 +153,7 @@ def run(io, rank):
 }
 
 func TestDirectoriesOfARenameInRestartArePlacedTogether(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `def setup(io):
     io.mkdir("/staging")
@@ -169,6 +176,7 @@ def check(io):
 
 // The library replaces keep=3 by 4, and keep=9 by 1.
 func TestLibraryThatMisdeclaresOneKeepFails(t *testing.T) {
+	testutil.SkipLongTest(t)
 	edits := newEdit(saveFile, "Save", "options.Directory = details.Path",
 		"options.Directory, options.Keep = details.Path, cmp.Or(map[int]int{3: 4, 9: 1}[options.Keep], options.Keep)")
 	targetPath := buildEditedTarget(t, edits)
@@ -188,6 +196,7 @@ func TestLibraryThatMisdeclaresOneKeepFails(t *testing.T) {
 
 // The first workloads of a suite have no fsync, so --fail-fast stops at such a finding.
 func TestBugOfOneCrashIsNotShownAsASecondCrash(t *testing.T) {
+	testutil.SkipLongTest(t)
 	path := writeWorkload(t, "def run(io, rank):\n    io.write(io.create('/file'), 0, 'data')\n")
 	targetPath := buildEditedTarget(t, newEdit(storageFile, "syncChunk", "!state.isDirty", "true"))
 	found := runCheck(t, exitFailed, "--target", targetPath, path)[0].Findings[0]

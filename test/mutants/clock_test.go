@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func newTimeImport(file string) []overlay.Edit {
@@ -16,6 +17,7 @@ func newTimeImport(file string) []overlay.Edit {
 
 // No recording reaches the statements, and the handler reaches their function only through an interface.
 func TestRealClockInAServerIsRefused(t *testing.T) {
+	testutil.SkipLongTest(t)
 	for name, statement := range map[string]string{
 		"AfterFunc": "time.AfterFunc(time.Hour, func() {})",
 		"Since":     "println(time.Since(time.Time{}))",
@@ -35,6 +37,7 @@ func TestRealClockInAServerIsRefused(t *testing.T) {
 
 // The first storage server deletes its chunks after two days.
 func TestIdleSecondsReachesLateWork(t *testing.T) {
+	testutil.SkipLongTest(t)
 	targetPath := buildEditedTarget(t, slices.Concat(newTimeImport("stripefs/remote.go"), newEdit(
 		"stripefs/remote.go", "StartServer",
 		"var handler requestHandler", `startTime := host.Now()

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // deferredScript has so many events that a job selects its further executions in a unit of their own.
@@ -33,6 +34,7 @@ def check(io):
 `
 
 func TestDeferredRecordingGivesTheReportOfTheWholeTrace(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	// A first execution with that much data starts again in a unit of its own.
 	const largeSetup = "def setup(io): io.write(io.create('/large'), 0, io.pattern('large', 16 << 20))\n"
@@ -63,6 +65,7 @@ func TestDeferredRecordingGivesTheReportOfTheWholeTrace(t *testing.T) {
 }
 
 func TestJobOnADeferredTraceSearchesItsSchedules(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	path := writeWorkload(t, fmt.Sprintf(strings.Replace(deferredScript, "6100", "20", 1), "io.fsync(file)", "pass"))
 	tracePath := strings.TrimSuffix(path, "star") + "trace"
@@ -81,6 +84,7 @@ func TestJobOnADeferredTraceSearchesItsSchedules(t *testing.T) {
 }
 
 func TestOtherContractJudgesEachRetainedExecutionOnce(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/races/late_unlink.star")))
 	countExecutions := func(summary report.Report) (count int64) {

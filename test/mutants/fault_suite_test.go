@@ -47,6 +47,7 @@ func evaluateFaults(t *testing.T, targetPath string, index int) report.Summary {
 }
 
 func TestUnmodifiedBuildSurvivesEveryFault(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	targetPath, workloads := filepath.Join(binaryDirectory, "stripefs"), suite.GetFaultSuite(cmp.Or(*faultSuiteName, suite.Quick))
 	for index := range workloads.GetWorkloadCount() {

@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/bench/night"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // applyEdits returns source with edits, which are sorted by position.
@@ -41,6 +42,7 @@ func requireWorkingFixes(t *testing.T, source string, findings []report.Finding)
 
 // Each workload in testdata/repair starts with the smallest number of statements that repair it.
 func TestVerifiedFixesAreSmallest(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const directory = "testdata/repair"
 	for _, result := range runCheck(t, exitFailed, directory) {
@@ -70,6 +72,7 @@ func requirePattern(t *testing.T, findings []report.Finding, pattern string) {
 }
 
 func TestSuggestedFixRepairsEveryExample(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	directories, err := filepath.Glob(knownBugDirectory + "/*-[0-9]*")
 	if err != nil || len(directories) == 0 {
@@ -90,6 +93,7 @@ func TestSuggestedFixRepairsEveryExample(t *testing.T) {
 }
 
 func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("checks each broken form of each pattern")
@@ -115,6 +119,7 @@ func TestSuggestedSyncsRepairTheNightPatterns(t *testing.T) {
 }
 
 func TestOneMissingFsyncOn64RanksIsOneFinding(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const rankCount = 64
 	for path, expectedFileCount := range map[string]int{

@@ -15,6 +15,7 @@ const (
 )
 
 func TestReportedBugs(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, test := range []struct {
 		directory string
@@ -53,6 +54,7 @@ func TestReportedBugs(t *testing.T) {
 }
 
 func TestParaCrashOrderings(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name, workload, ordering string

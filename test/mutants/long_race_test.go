@@ -28,6 +28,7 @@ def run(io, rank):
 }
 
 func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, mutant := range raceMutants[1:] { // Only a short workload or a suite races a sync with a change.
 		path := writeWorkload(t, lengthenWorkload(readFile(t, workloadDirectory+"/"+mutant.Workload)))
@@ -37,12 +38,14 @@ func TestLongWorkloadRetainsTheExecutionsWithAServerRace(t *testing.T) {
 }
 
 func TestServerRaceIsFoundAlthoughTheRacingRankSyncsNext(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	source := readFile(t, workloadDirectory+"/races/late_unlink.star") + "        io.fsync_dir(\"/\")\n"
 	runCheck(t, exitFailed, "--skip-fix-tests", "--target", buildMutant(t, "garbage-in-second-request"), writeWorkload(t, source))
 }
 
 func TestServerRaceIsFoundAmongManyRanks(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	source := strings.Replace(readFile(t, workloadDirectory+"/races/truncate.star"), "ranks = 2", "ranks = 32", 1)
 	targetPath := buildMutant(t, "write-ignores-generation")
@@ -57,6 +60,7 @@ func TestServerRaceIsFoundAmongManyRanks(t *testing.T) {
 }
 
 func TestMissingSyncHidesNoMissingBarrierOfTheSameCheck(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `
 ranks = 2
@@ -97,6 +101,7 @@ func omitFurtherExecutions(t *testing.T, tracePath string) {
 }
 
 func TestOtherContractJudgesTheOmittedExecutions(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	// The first execution has /a and /c on one server. Its only unordered changes are those of different ranks.
 	path := writeWorkload(t, `

@@ -3,9 +3,12 @@ package mutants
 import (
 	"math/big"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestMajorityOfPagesIsTalliedExactly(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	finding := requireOneFinding(t, "--executions", "1", "--tally-budget", "3000", "--skip-fix-tests",
 		"../../internal/class/check/testdata/readers/count-majority.fail.star")

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -39,6 +40,7 @@ func TestEveryMutantApplies(t *testing.T) {
 }
 
 func TestUnmodifiedBuildPasses(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, model := range []string{"ext4-ordered", "ext4-journal", "unordered", "ext4-writeback"} {
 		runCheck(t, exitPassed, "--model", model, workloadDirectory, workloadDirectory+"/second")
@@ -146,6 +148,7 @@ func checkRejection(t *testing.T, flags []string) {
 
 // A file system that syncs more than its contract needs hides the bugs of programs, so stripefs must not.
 func TestStripefsDoesNotHideAMissingDirectorySync(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const workload = workloadDirectory + "/special/missing_directory_sync.star"
 	finding := requireOneFinding(t, workload)

@@ -89,6 +89,7 @@ func newReadEdit(statement string) []overlay.Edit {
 }
 
 func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	getEdits := func(name string) []overlay.Edit { return testutil.RequireValue(FindMutant(name))(t).Edits }
 	for _, test := range []struct {
@@ -128,6 +129,7 @@ func TestOracleCoversAllRanksOptionsAndSizes(t *testing.T) {
 }
 
 func TestSaveAfterAnAbandonedStepPasses(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const prefix = savedSetupSource + "def run(io, rank):\n    "
 	for name, source := range map[string]string{
@@ -156,6 +158,7 @@ def run(io, rank):
 
 // The file is never durable, so only the audit reads it with one call.
 func TestLimitOfAnAuditedReplayIsUnexplorable(t *testing.T) {
+	testutil.SkipLongTest(t)
 	edits := newReadEdit(`if len(buffer) > 1<<20 { panic(&task.LimitError{Reason: "endless read"}) }`)
 	edits = append(edits, overlay.Edit{File: "stripefs/client_data.go", Old: "import (", New: `import ("lakemoor.example/crashcut/sdk/task";`})
 	source := fmt.Sprintf(rewriteSource, 1, 1_100_000, "pass") + "def check(io):\n    io.exists('/field') and io.read_file('/field')\n"
@@ -166,6 +169,7 @@ func TestLimitOfAnAuditedReplayIsUnexplorable(t *testing.T) {
 }
 
 func TestLabelThatOnlyASecondCrashAsksForIsValidated(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	result := runCheck(t, exitError, writeWorkload(t, `def setup(io):
     io.create("/request")
@@ -186,6 +190,7 @@ def check(io):
 
 // Only the scenario "overwrite" writes into the hole.
 func TestHoleSurvivesARestart(t *testing.T) {
+	testutil.SkipLongTest(t)
 	targetPath := buildEditedTarget(t, testutil.RequireValue(FindMutant("large-hole-not-filled"))(t).Edits)
 	const body = `
     file = io.create("/sparse", stripe_count = 1)
@@ -203,6 +208,7 @@ func TestHoleSurvivesARestart(t *testing.T) {
 }
 
 func TestScenariosUseAFileWithALargeHole(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	targetPath := buildMutant(t, "peak-size-not-loaded")
 	const prefix = "def run(io, rank):\n    io.mkdir('/other')\ndef setup(io):\n    file = io.create('/sparse')\n    io.write(file, 0, 'header')\n    "
@@ -217,6 +223,7 @@ func TestScenariosUseAFileWithALargeHole(t *testing.T) {
 }
 
 func TestLibraryThatChangesTheKeepOfAGoProgramFails(t *testing.T) {
+	testutil.SkipLongTest(t)
 	edits := newEdit(saveFile, "Save", "options.Directory = details.Path", "options.Directory, options.Keep = details.Path, 1")
 	targetPath := buildEditedTarget(t, edits)
 	programPath, tracePath := targetPath+".program", targetPath+".trace"

@@ -9,6 +9,7 @@ import (
 
 // Each script is correct, unless its global bug is set.
 func TestOrdinaryRestartsHaveAVerdict(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, path := range testutil.RequireValue(filepath.Glob("testdata/restarts/ordinary/*.star"))(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {

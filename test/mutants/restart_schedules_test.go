@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // No default schedule empties /archive/index while /dirty exists.
 func TestSecondCrashThatNeedsAnOverlapOfTwoRanksDerivesIt(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `ranks = 2
 def write_file(io, path):
@@ -60,6 +63,7 @@ def check(io):
 }
 
 func TestTwoDirectoriesOfRestartAreJoinedApartFromAThird(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `ranks = %d
 def make_directories(io):
@@ -97,6 +101,7 @@ def check(io):
 
 // The sync of the log and the name of the marker each force the result, unless its directory is apart from both of theirs.
 func TestDirectoryOfRestartIsPlacedApartFromTwoOthers(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = `def make_directories(io):
     for name in %s:

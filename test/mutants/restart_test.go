@@ -5,11 +5,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const journalExample = "../../examples/restart_journal.star"
 
 func TestRestartFunctionRunsBeforeCheck(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	runCheck(t, exitPassed, journalExample)
 	source := readFile(t, journalExample)
@@ -38,6 +41,7 @@ func TestSecondCrashInterruptsRestartFunction(t *testing.T) {
 }
 
 func TestWitnessOfTwoCrashesReplays(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	targetPath, directory := buildMutant(t, "intent-removed-first"), t.TempDir()
 	found := requireOneFinding(

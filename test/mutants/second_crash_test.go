@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func readRestartCase(t *testing.T, name string) string {
@@ -25,6 +26,7 @@ func writeTemporaryFile(t *testing.T, content string) string {
 }
 
 func TestMissingSyncOfRestartIsFoundAtEveryStep(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, name := range []string{"second_crash_one_sector", "second_crash_earlier_mark", "second_crash_middle_step", "second_crash_torn"} {
 		if found := requireOneFinding(t, writeWorkload(t, readRestartCase(t, name))); found.Crash.Restart.Crash == nil {
@@ -34,12 +36,14 @@ func TestMissingSyncOfRestartIsFoundAtEveryStep(t *testing.T) {
 }
 
 func TestMissingSyncOfLargeRestartIsFound(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	requireOneFinding(t, writeWorkload(t, strings.Replace(readRestartCase(t, "second_crash_one_sector"), "4096", "32 << 20", 1)))
 }
 
 // The check enumerates the sectors that only a second crash can lose.
 func TestIncompleteRestartSearchIsUnknown(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	path := writeWorkload(t, `def run(io, rank):
     io.mkdir("/a")
@@ -64,6 +68,7 @@ def check(io):
 }
 
 func TestNonterminatingRecoverIsUnknown(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const repair = "hasNewDisk :="
 	mutant := Mutant{Name: "loop", Edits: newEdit(restartFile, "checkDisks", repair, `
@@ -84,6 +89,7 @@ func TestNonterminatingRecoverIsUnknown(t *testing.T) {
 }
 
 func TestAcceptedFindingMasksNoOther(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, name := range []string{"masked_by_earlier_fail", "masked_restart_search"} {
 		path, directory := writeWorkload(t, readRestartCase(t, name)), t.TempDir()
@@ -101,6 +107,7 @@ func TestAcceptedFindingMasksNoOther(t *testing.T) {
 }
 
 func TestBaselineDoesNotMarkHiddenFindingAsFixed(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const truncation = `status = io.create("/status")`
 	source := readRestartCase(t, "masked_by_earlier_fail")
@@ -129,6 +136,7 @@ func TestTypeErrorOfRestartIsNoFinding(t *testing.T) {
 
 // Only the last step can fail.
 func TestSecondCrashIsFoundBesideAFirstOne(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	source := readRestartCase(t, "second_crash_last_step")
 	runCheck(t, exitPassed, "--executions", "1", writeWorkload(t, strings.Replace(source, "# io.fsync", "io.fsync", 1)))
@@ -139,6 +147,7 @@ func TestSecondCrashIsFoundBesideAFirstOne(t *testing.T) {
 }
 
 func TestRealisticRestartsAreFullyJudged(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	runCheck(t, exitPassed, "--executions", "1", "testdata/restarts/correct")
 }
@@ -171,6 +180,7 @@ func TestDirectoriesOfRestartArePlacedApart(t *testing.T) {
 }
 
 func TestPlacementsOfRestartAreRequiredExecutions(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	requireOneFinding(t, "--skip-fix-tests", "--executions", "1", writeWorkload(t, fmt.Sprintf(queueSource, `io.mkdir("/done")`, "pass", "pass")))
 	// /journal and /data start on one storage server.
@@ -193,6 +203,7 @@ def check(io):
 }
 
 func TestFindingsOfAStrongerContractHideNoScenario(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	hasSkippedScenario := func(flags ...string) bool {
 		flags = append(flags, "--contract", "strict", "--executions", "1", "--skip-fix-tests", filepath.Join(workloadDirectory, lifecycleFiles))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSuiteSavesAScriptAndAWitnessThatFail(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	// The first bug shows after one crash, and the second only after a restart.
 	for _, name := range []string{"one-server-skips-fsync", "chunk-existence-cached"} {
@@ -30,6 +31,7 @@ func TestSuiteSavesAScriptAndAWitnessThatFail(t *testing.T) {
 }
 
 func TestSuiteUsesTheGivenModels(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	result := runCheck(t, exitFailed, "--suite", suite.Quick, "--target", buildMutant(t, "orphan-chunks-kept"), "--fail-fast",
 		"--model", "btrfs", "--storage-model", "posix")[0]
@@ -40,6 +42,7 @@ func TestSuiteUsesTheGivenModels(t *testing.T) {
 
 // It is not parallel, because the recorder can take the timers of another test's process pool for those of a server.
 func TestSamplesOfEverySuiteFamilyCanBeRecorded(t *testing.T) {
+	testutil.SkipLongTest(t)
 	families := testutil.RequireValue(suite.GetSuite(suite.Full))(t)
 	for _, family := range families {
 		stride := family.Count / 4

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func getTriagePath(name string) string { return "testdata/triage/" + name + ".star" }
@@ -26,6 +27,7 @@ func writeRisks(t *testing.T, found report.Finding) string {
 }
 
 func TestVerifiedFixRepeatsNoSideEffect(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const lambda = `open_temporary = lambda: io.create("/config.tmp")`
 	for _, replacements := range [][]string{
@@ -41,6 +43,7 @@ func TestVerifiedFixRepeatsNoSideEffect(t *testing.T) {
 }
 
 func TestFilesOmitTheIntactFileThatWasReadLast(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for _, engine := range []string{"classes", "explicit"} {
 		if found := requireOneFinding(t, getTriagePath("last_read_file"), "--engine", engine); !slices.Equal(found.Files, []string{"/run/out"}) {
@@ -50,6 +53,7 @@ func TestFilesOmitTheIntactFileThatWasReadLast(t *testing.T) {
 }
 
 func TestCausePairsRelatedCalls(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	for name, prefix := range map[string]string{
 		"bookkeeper_journal_mark": "/bookie0/ledger1", "sw4_station_series": "/run/station0.x", "overlapping_updates": "/run/a",
@@ -76,6 +80,7 @@ func TestCausePairsRelatedCalls(t *testing.T) {
 }
 
 func TestAcceptanceCoversNoOtherMistakeOfAnApplication(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	accepted := requireOneFinding(t, getTriagePath("shared_id_access_time"))
 	risksPath := writeRisks(t, accepted)
@@ -92,6 +97,7 @@ func TestAcceptanceCoversNoOtherMistakeOfAnApplication(t *testing.T) {
 
 // Both builds lose the same disk call: one skips the sync of small writes, and the other that of large ones.
 func TestAcceptanceCoversNoOtherBugAtOneDiskCall(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const source = "def run(io, rank):\n    file = io.create('/f', stripe_count = 1)\n    io.fsync_dir('/')\n" +
 		"    io.write(file, 0, io.pattern('f', SIZE))\n    io.fsync(file)\n"
@@ -116,6 +122,7 @@ func TestAcceptanceCoversNoOtherBugAtOneDiskCall(t *testing.T) {
 }
 
 func TestCauseIsKnownUnderAnotherDirectoryName(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	baseline := runCheck(t, exitFailed, getTriagePath("clock_monday"))[0]
 	encoded, err := json.Marshal(baseline)

@@ -133,6 +133,7 @@ func failsOnBareContract(t *testing.T, recorded trace.Trace) (fails, isDecided b
 }
 
 func TestAssumptionsAndLatentFindingsAgreeWithEnumeration(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	provenCount, latentCount := 0, 0
 	for seed := range *caseCount {

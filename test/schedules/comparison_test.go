@@ -16,6 +16,7 @@ import (
 )
 
 func TestComparisonOnTheContractGraphAgreesWithARead(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	matchCount := 0
 	for seed := range 3 * *caseCount {

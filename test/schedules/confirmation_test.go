@@ -47,6 +47,7 @@ func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (exec
 }
 
 func TestEachContractFailureIsConfirmedOrRightlyRefuted(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	models, confirmedCount, refutedCount := persistence.GetModelNames(), 0, 0
 	for seed := range 2 * *caseCount {

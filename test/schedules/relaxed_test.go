@@ -58,6 +58,7 @@ func hasFailure(t *testing.T, executions []*trace.Trace) bool {
 }
 
 func TestSelectedExecutionsFailWhereAnyOfManyDoes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	failingCount, derivedCount := 0, 0
 	for seed := range *caseCount {

@@ -89,6 +89,7 @@ func compareWithEveryImage(t *testing.T, g *persistence.Graph, search *Search) (
 }
 
 func TestNoAccessEscapesTheObserver(t *testing.T) {
+	testutil.SkipLongTest(t)
 	setup := []trace.Event{
 		{Op: trace.Mkdir, Path: "/d"}, {Op: trace.Create, Path: "/f"}, {Op: trace.Create, Path: "/log"},
 		{Op: trace.Write, Path: "/f", Data: []byte("#!/bin/echo old\n")}, {Op: trace.Symlink, Path: "/link", Name: "d/../f"},
@@ -136,6 +137,7 @@ func drawCommand(random *rand.Rand) string {
 }
 
 func TestClassesAgreeWithEveryImageOfRandomTraces(t *testing.T) {
+	testutil.SkipLongTest(t)
 	const maxStateCount = 150
 	for seed := range *traceCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestWidenedReadsKeepTheClassesOfExactOnes(t *testing.T) {
+	testutil.SkipLongTest(t)
 	data := bytes.Repeat([]byte("o"), 3*trace.PageSize)
 	setup := []trace.Event{
 		{Op: trace.Create, Path: "/synced"}, {Op: trace.Write, Path: "/synced", Data: data},

@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // appendingWorkload appends count lines without a sync. It takes count, the expression of a line, and the body of check.
@@ -51,6 +52,7 @@ func TestMaximumOfManyLinesMatchesStockInterpreter(t *testing.T) {
 }
 
 func TestEndlessLoopIsRefusedWithItsLine(t *testing.T) {
+	testutil.SkipLongTest(t)
 	f := newFixture(t, fmt.Sprintf(appendingWorkload, 30, `"d" * 99`, `
     data, offset, count = io.read_file("/log"), 0, 0
     while offset < len(data):

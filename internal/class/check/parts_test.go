@@ -82,6 +82,7 @@ func TestOneLazyTaskSpreadsOverRangesOfCuts(t *testing.T) {
 }
 
 func TestLastLoopOfACheckSpreadsOverParts(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	newFixture(t, fmt.Sprintf(appendingWorkload, 9, `"d" * 4095`, `
     offsets, size = [4096 * step for step in range(COUNT)], io.size("/log")

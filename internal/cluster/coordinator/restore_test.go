@@ -86,6 +86,7 @@ func requireErrorText(t testing.TB, err error, expected string) {
 }
 
 func TestBackupStartsAtANewAddress(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	c := newTestCluster(t, 3, useSmallSnapshots)
 	jobIDs := append(c.submitJobs(c.operator, "night", c.newSubmissions(8, 30)), c.submitTrace("first"))

@@ -80,6 +80,7 @@ func requireOrderedPairs(t *testing.T, expected, setup string, command ...string
 }
 
 func TestSynchronizationOrdersProcesses(t *testing.T) {
+	testutil.SkipLongTest(t)
 	programPath := compileProgram(t, "testdata/synchronize.c", "-lutil")
 	for expected, mechanisms := range map[string]string{
 		"": `sleep other-name other-lock other-eventfd unread-tcp unread-late-accept unread-terminal unread-datagram
@@ -102,6 +103,7 @@ func TestSynchronizationOrdersProcesses(t *testing.T) {
 }
 
 func TestShellJobsAreOrderedOnlyByTheirWaits(t *testing.T) {
+	testutil.SkipLongTest(t)
 	t.Parallel()
 	const startJob = "({ mkdir a/x; mkdir -p logs/0; touch flag.py; chmod +x log; } &); sleep 0.3; "
 	python := getPythonCommand(t, "")[0] + " -BS -c "
