@@ -52,7 +52,7 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 	return candidates, isConcurrent
 }
 
-// isOrderedByBarriers reports whether MPI's barriers keep each step that could matter from overtaking log.Steps[index].
+// isOrderedByBarriers reports whether MPI's barriers keep each step that could matter from running before log.Steps[index].
 // Two syncs commute, and writes are not held for other writes.
 func isOrderedByBarriers(log *capture.Log, index int) bool {
 	step := log.Steps[index]

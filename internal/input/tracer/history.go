@@ -97,7 +97,7 @@ func (b *historyBuilder) addSetup(setup []trace.Event) error {
 }
 
 // beginSync adds the calls of sync, for which no call waits until finishSync. A rank makes one call at a time, so a
-// sync that another thread of its process overtakes gets a rank of its own.
+// sync during which another thread of its process makes a call gets a rank of its own.
 func (b *historyBuilder) beginSync(sync operation, concurrent []operation) (finishSync func(), err error) {
 	isOwn := func(other operation) bool { return other.Process == sync.Process }
 	if slices.ContainsFunc(concurrent, isOwn) {

@@ -198,7 +198,7 @@ func (t *orderingTest) repeatInParallel(ctx context.Context, plans []capture.Pla
 }
 
 // applyHolds marks the candidates that a rerun has tested, and returns the rest of stepIndexes. If it has
-// diverged, the calls that could have overtaken its later holds may be missing. Only the first hold then counts, and
+// diverged, the calls that could have run during its later holds may be missing. Only the first hold then counts, and
 // bisection separates the others from the cause.
 func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDiverged bool) []int {
 	if len(holds) == 0 {
@@ -220,7 +220,7 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 	return stepIndexes
 }
 
-// separateTasks returns plans for steps that have overtaken a hold. Those of different tasks would overtake each other too.
+// separateTasks returns plans for steps that have run during a hold. Those of different tasks would be reordered too.
 func (t *orderingTest) separateTasks(stepIndexes []int) (plans []capture.Plan) {
 	maxPlanCount := max(t.MaxRerunCount/budgetFraction, 1)
 	planIndexes := map[string]int{}
@@ -309,7 +309,7 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 	return log
 }
 
-// describeHolds names the hold of a rerun that most calls have overtaken.
+// describeHolds names the hold of a rerun during which most calls have run.
 func (t *orderingTest) describeHolds(holds []capture.Hold) string {
 	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.ReorderedCount - b.ReorderedCount })
 	step := t.baseline.Steps[hold.StepIndex]

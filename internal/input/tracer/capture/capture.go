@@ -92,7 +92,7 @@ type Hold struct {
 	StepIndex int
 	// ReorderedCount counts the baseline steps that other tasks have made meanwhile.
 	ReorderedCount int
-	// IsAwaited is Step.IsAwaited at the end of a hold that no call has overtaken.
+	// IsAwaited is Step.IsAwaited at the end of a hold during which no other call has run.
 	IsAwaited bool
 }
 

@@ -58,7 +58,7 @@ func (h *holder) admitCall(c *call) bool {
 	return h.heldCall != c
 }
 
-// hasExpired reports whether the other tasks have had enough time to overtake h.heldCall.
+// hasExpired reports whether the other tasks have had enough time to run before h.heldCall.
 func (h *holder) hasExpired(tasks map[int]*task) bool {
 	for _, other := range tasks {
 		if other.pendingCall != nil && other.pendingCall.isReordered {
