@@ -47,7 +47,9 @@ func RecordExecutions(
 	if search := faults.GetSearch(ctx); search != nil {
 		return nil, searchFaults(ctx, job, nil, search)
 	}
-	if job.applyStage(ctx, limit); job.onlySelects {
+	if job.applyStage(ctx, limit); job.stage.Races != nil {
+		return nil, job.stage.Races.judgeQueue(ctx, job, newUnrecordedTrace(endpoints, job))
+	} else if job.stage.OnlySelects {
 		recorder := job.NewClassRecorder(startServers)
 		recorder.payloads = payloadPool{}
 		_, err := job.NewSelector(newUnrecordedTrace(endpoints, job)).SelectSchedules(ctx, recorder)
@@ -63,8 +65,8 @@ func RecordExecutions(
 	}
 	job.sizeLimit = 0
 	set := executionSet{job: job, profile: firstProfile, executions: []*Trace{first}}
-	err = set.addExecutions(ctx, limit)
-	if set.addUnrecordedSchedules(); err == nil {
+	set.idleRequestLimit, set.requestLimit = firstProfile.idleRequestCount+minimumIdleRequestLimit, firstProfile.getRequestLimit()
+	if err = set.addExecutions(ctx, limit); err == nil {
 		err = set.addFaultExecutions(ctx)
 	}
 	return set.executions, err
@@ -77,9 +79,12 @@ type executionSet struct {
 	executions []*Trace
 	signatures []xxh3.Uint128
 	payloads   payloadPool
-	// selector is nil if the job has none. judgedCount counts the executions that only it has judged.
-	selector    Selector
-	judgedCount int
+	// plans are pending for the storage system's layer.
+	plans []plan
+	// idleRequestLimit and requestLimit are those of each plan.
+	idleRequestLimit, requestLimit int
+	// selector is nil if the job has none.
+	selector Selector
 	// errors becomes trace.Execution.Errors.
 	errors []string
 	// isFull is whether a needed execution has exceeded trace.MaxExecutionCount.
@@ -92,7 +97,7 @@ func (j Job) hasSelector() bool {
 
 func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (err error) {
 	var selection Selection
-	first, stage := s.executions[0], s.job.storageStage
+	first, stage := s.executions[0], s.job.stage.Storage
 	if s.job.hasSelector() {
 		s.selector = s.job.NewSelector(first)
 		recorder := s.job.NewClassRecorder(s.job.startServers)
@@ -102,14 +107,18 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (e
 		}
 	}
 	isSeparate := selection.IsDeferred || stage == StorageRecordedEarlier
-	switch {
-	case selection.IsDeferred && stage != StorageRecordedNow:
-	case !selection.CoversProgram || len(selection.Executions) > 0 && isSeparate || !isSeparate && !first.Workload.TestsOnlyApplication:
-		err = s.addStorageLayer(ctx, requestedCount, selection.CoversProgram || isSeparate)
+	// A stage that retains races repeats the executions that precede them.
+	needsStorageLayer := !selection.CoversProgram || !isSeparate && !first.Workload.TestsOnlyApplication ||
+		isSeparate && (len(selection.Executions) > 0 || !s.job.stage.DefersRaces)
+	if needsStorageLayer && (!selection.IsDeferred || stage == StorageRecordedNow) {
+		if err := s.addStorageLayer(ctx, requestedCount, selection.CoversProgram || isSeparate); err != nil {
+			return err
+		}
 	}
 	if selection.IsDeferred {
 		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: trace.DeferredExecutions})
-		return err
+		s.deferRaces(isSeparate)
+		return nil
 	}
 	for index, count := 1, len(s.executions); isSeparate && !selection.CoversProgram && len(selection.Errors) == 0 && index < count; index++ {
 		repeated := *s.executions[index] // No contract graph has its pairs of crashes, which the job has omitted so far.
@@ -123,22 +132,30 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (e
 		s.retainExecution(recorded)
 	}
 	first.Execution.Coverage = append(first.Execution.Coverage, selection.Coverage...)
-	return err
+	if s.addUnrecordedSchedules(); s.job.stage.DefersRaces {
+		s.deferRaces(isSeparate)
+		return nil
+	}
+	return s.addFailingRaces(ctx, selection.CoversProgram)
 }
 
 // addStorageLayer is addStorageExecutions with their coverage. isProgramCovered means that the selector accounts for the program.
 func (s *executionSet) addStorageLayer(ctx context.Context, requestedCount int, isProgramCovered bool) error {
 	untriedPlacementCount, err := s.addStorageExecutions(ctx, requestedCount)
 	s.executions[0].Execution.Coverage = s.describeCoverage(untriedPlacementCount)
-	if !isProgramCovered {
-		return err
+	if isProgramCovered {
+		s.markStorageExecutions(1)
 	}
+	return err
+}
+
+// markStorageExecutions adds the execution for s.errors, and gives those from startIndex on the coverage trace.StorageExecution.
+func (s *executionSet) markStorageExecutions(startIndex int) {
 	s.addUnrecordedSchedules()
-	for _, recorded := range s.executions[1:] {
+	for _, recorded := range s.executions[startIndex:] {
 		const text = "further executions for the file system's layer"
 		recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.StorageExecution, Text: text, Count: 1}}
 	}
-	return err
 }
 
 // addError notes why a schedule is not judged, which keeps the job from passing.
@@ -187,8 +204,7 @@ func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	selected.idleRequestLimit = s.profile.idleRequestCount + minimumIdleRequestLimit
-	selected.requestLimit = s.profile.getRequestLimit()
+	selected.idleRequestLimit, selected.requestLimit = s.idleRequestLimit, s.requestLimit
 	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	if _, isRankError := errors.AsType[rankError](err); isRankError && ctx.Err() == nil {
 		s.addError(err.Error())
@@ -203,7 +219,9 @@ func (s *executionSet) recordPlan(ctx context.Context, selected plan) (*Trace, *
 func (s *executionSet) addSignature(recorded *Trace) bool {
 	signature := computeSignature(recorded)
 	isNew := !slices.Contains(s.signatures, signature)
-	s.signatures = append(s.signatures, signature)
+	if isNew {
+		s.signatures = append(s.signatures, signature)
+	}
 	return isNew
 }
 

@@ -62,10 +62,9 @@ type Job struct {
 	RunNextJob func(rank Rank, earlierCalls []Call) error
 	// startServers, unless nil, returns the servers for runDry.
 	startServers func() ([]Endpoint, error)
-	// sizeLimit, skipsDryRun and storageStage are those of Stage.
-	sizeLimit                int
-	skipsDryRun, onlySelects bool
-	storageStage             StorageStage
+	// sizeLimit is stage.SizeLimit while that applies.
+	sizeLimit int
+	stage     Stage
 	// RunsOnce makes a limit of 1 strict: the selector adds no execution.
 	RunsOnce bool
 	// Workload becomes that of the traces.
@@ -114,7 +113,7 @@ func recordUnverified(ctx context.Context, endpoints []Endpoint, job Job, select
 		return nil, nil, err
 	}
 	r := newRecorder(endpoints, job, selected, payloads)
-	if job.startServers != nil && !job.skipsDryRun && hasServerProcess(endpoints) {
+	if job.startServers != nil && !job.stage.SkipsDryRun && hasServerProcess(endpoints) {
 		r.runDry = func() error { return runDry(ctx, job) }
 	}
 	if err := r.runJob(ctx, job, selected); err != nil {

@@ -34,10 +34,6 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 	addEntry := func(kind, text string, count int) {
 		entries = append(entries, trace.ScheduleCoverage{Kind: kind, Text: text, Count: count})
 	}
-	if s.judgedCount > 0 {
-		const text = "further races that the recorder has judged, and whose states are not counted"
-		addEntry(trace.RedundantExecutions, text, s.judgedCount)
-	}
 	if s.profile.hasPeriodicTask {
 		addEntry("periodic_tasks", s.describeIdlePeriod(), 0)
 	}

@@ -20,6 +20,12 @@ type Stage struct {
 	SkipsDryRun bool
 	// OnlySelects skips all executions but those of the Selector, whose first one has no calls. The result has no trace.
 	OnlySelects bool
+	// DefersRaces leaves the plans that only the Selector judges to other stages. It must be set with StorageRecordedNow.
+	DefersRaces bool
+	// Races, unless nil, makes the stage only judge its queue. The result has no trace.
+	Races *Races
+	// FailingRaces, unless nil, receives the result of the sequential loop over the races.
+	FailingRaces *FailingRaces
 }
 
 // StorageStage says which stage records the executions for the storage system's layer. They do not depend on the
@@ -48,8 +54,7 @@ func WithStage(ctx context.Context, stage Stage) context.Context {
 // applyStage changes j for the Stage of ctx, if there is one. limit is that of RecordExecutions.
 func (j *Job) applyStage(ctx context.Context, limit int) {
 	if stage, isStaged := ctx.Value(stageKey{}).(Stage); isStaged {
-		j.onlySelects = stage.OnlySelects
-		if j.NewSelector, j.skipsDryRun, j.storageStage = stage.NewSelector, stage.SkipsDryRun, stage.Storage; limit != 1 {
+		if j.NewSelector, j.stage = stage.NewSelector, stage; limit != 1 {
 			j.sizeLimit = stage.SizeLimit
 		}
 	}

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 )
 
 // baseExecutionLimit counts the first execution, and one per order of the ranks.
 const baseExecutionLimit = 3
 
-// addStorageExecutions records the plans for the storage system's layer. It retains up to requestedCount executions, or
-// else the default, and of the others those in which the selector finds a new failure.
+// addStorageExecutions retains up to requestedCount executions for the storage system's layer, or else the default, which
+// is all without a selector. The other plans remain in s.plans.
 func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount int) (untriedPlacementCount int, err error) {
 	first, defaultLimit := s.executions[0], baseExecutionLimit
 	for _, needsExecution := range []bool{s.profile.hasServerWaits, s.profile.hasBackgroundWork} {
@@ -20,25 +21,14 @@ func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount 
 		}
 	}
 	limit, assignments := cmp.Or(requestedCount, defaultLimit), listAssignments(s.job.Placement, first)
-	plans, untriedAssignments := s.listPlans(assignments), slices.Clone(assignments)
-	addNextPlan := func(isNeeded func(*Trace) bool) error {
-		next := plans[0]
-		plans = plans[1:]
-		untriedAssignments = slices.DeleteFunc(untriedAssignments, func(other Assignment) bool { return maps.Equal(other, next.directoryServers) })
-		recorded, err := s.addExecution(ctx, next, isNeeded)
-		if recorded != nil && next.rankOrder != 0 {
-			for _, next.preemption = range recorded.preemptions {
-				plans = append(plans, next)
-			}
-			for _, next.resumption = range recorded.resumptions {
-				plans = append(plans, next)
-			}
-		}
-		return err
-	}
+	s.plans = s.listPlans(assignments)
+	untriedAssignments := slices.Clone(assignments)
 	retainPlans := func(limit int) {
-		for err == nil && len(plans) > 0 && len(s.executions) < limit {
-			err = addNextPlan(nil)
+		for err == nil && len(s.plans) > 0 && len(s.executions) < limit {
+			untriedAssignments = slices.DeleteFunc(untriedAssignments, func(other Assignment) bool {
+				return maps.Equal(other, s.plans[0].directoryServers)
+			})
+			err = s.addNextPlan(ctx, nil)
 		}
 	}
 	retainPlans(min(limit, defaultLimit))
@@ -47,24 +37,36 @@ func (s *executionSet) addStorageExecutions(ctx context.Context, requestedCount 
 			err = addRequired(ctx)
 		}
 	}
+	if s.selector == nil && requestedCount == 0 && !first.Workload.TestsOnlyApplication {
+		limit = math.MaxInt
+	}
 	retainPlans(limit) // A higher limit only adds to the executions of the default.
-	for err == nil && len(plans) > 0 && !first.Workload.TestsOnlyApplication && (s.selector != nil || requestedCount == 0) {
-		switch {
-		case s.selector == nil:
-			err = addNextPlan(nil)
-		case s.selector.HasStorageLimit(): // A retained execution already keeps the job from passing.
-			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
-			// The error stands for the remaining plans, whose entries in the coverage would advise more executions.
-			plans, untriedAssignments = nil, nil
-		default:
-			err = addNextPlan(s.judgeExecution)
+	if len(s.executions) > 1 && len(s.plans) == 0 {
+		s.plans = s.profile.listRandomPlans(2*requestedCount, assignments) // A plan may repeat an execution.
+		retainPlans(requestedCount)
+		s.plans = nil
+	}
+	if s.judgesRaces() {
+		return 0, err
+	}
+	first.Execution.UntriedRaceCount = len(s.plans)
+	return len(untriedAssignments), err
+}
+
+// addNextPlan is addExecution for the first of s.plans, which it replaces by those that interrupt its turns.
+func (s *executionSet) addNextPlan(ctx context.Context, isNeeded func(*Trace) bool) error {
+	next := s.plans[0]
+	s.plans = s.plans[1:]
+	recorded, err := s.addExecution(ctx, next, isNeeded)
+	if recorded != nil && next.rankOrder != 0 {
+		for _, next.preemption = range recorded.preemptions {
+			s.plans = append(s.plans, next)
+		}
+		for _, next.resumption = range recorded.resumptions {
+			s.plans = append(s.plans, next)
 		}
 	}
-	if first.Execution.UntriedRaceCount = len(plans); len(s.executions) > 1 && len(plans) == 0 {
-		plans = s.profile.listRandomPlans(2*requestedCount, assignments) // A plan may repeat an execution.
-		retainPlans(requestedCount)
-	}
-	return len(untriedAssignments), err
+	return err
 }
 
 // listPlans returns the plans without a preemption. Each of assignments occurs, and each timerPolicy.
@@ -115,11 +117,4 @@ func (p *profile) listRandomPlans(count int, assignments []Assignment) (plans []
 		}
 	}
 	return plans
-}
-
-func (s *executionSet) judgeExecution(recorded *Trace) (hasNewFailure bool) {
-	if hasNewFailure = s.selector.HasNewStorageFailure(recorded); !hasNewFailure {
-		s.judgedCount++
-	}
-	return hasNewFailure
 }

@@ -35,11 +35,16 @@ func buildFinalDisks(t *Trace) ([]disk.Disk, error) {
 // access to its disk but the traced one, so its comparison only tests the persistence graph, for which small traces suffice.
 func isLarge(t *Trace) bool {
 	const pageLimit = 4096
+	return measureTrace(t) > pageLimit
+}
+
+// measureTrace returns the number of events, and of the pages that the calls transfer.
+func measureTrace(t *Trace) int {
 	pageCount := len(t.Events)
 	for index := range t.Calls {
 		pageCount += len(t.Calls[index].Data) / trace.PageSize
 	}
-	return pageCount > pageLimit
+	return pageCount
 }
 
 // verifyDisks returns an error unless the trace is valid and rebuilds the servers' disks.

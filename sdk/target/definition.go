@@ -66,7 +66,7 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	if request.MustDefer {
 		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newDeferringSelector})
 	} else if request.MayDefer {
-		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newCheapSelector})
+		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newCheapSelector, DefersRaces: true})
 	}
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	if err != nil {

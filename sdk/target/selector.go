@@ -79,13 +79,16 @@ func (d Definition) newSelector(first *Trace, unitWork explore.Work) *judge.Sele
 // started that command, a costly selection is then left to other work units. It needs RecordWorkload and
 // BuildClientPhases.
 func (d Definition) NewRecordingContext(ctx context.Context) context.Context {
+	stage := recorder.Stage{Storage: recorder.StorageRecordedNow, DefersRaces: true}
 	switch os.Getenv(protocol.DeferralVariable) {
 	case protocol.MayDefer:
-		return d.addStage(ctx, recorder.Stage{NewSelector: d.newCheapSelector, Storage: recorder.StorageRecordedNow, SizeLimit: sizeLimit})
+		stage.NewSelector, stage.SizeLimit = d.newCheapSelector, sizeLimit
 	case protocol.MustDefer:
-		return d.addStage(ctx, recorder.Stage{NewSelector: d.newDeferringSelector, Storage: recorder.StorageRecordedNow, SkipsDryRun: true})
+		stage.NewSelector, stage.SkipsDryRun = d.newDeferringSelector, true
+	default:
+		return ctx
 	}
-	return ctx
+	return d.addStage(ctx, stage)
 }
 
 // deferringSelector leaves the whole search of schedules to SelectExecutions.
@@ -135,7 +138,9 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.
 	if s.definition.RecordWorkload == nil {
 		return protocol.SelectionResult{}, errCannotRecord
 	}
-	heap.PreferCollections()
+	if heap.PreferCollections(); request.Races != "" {
+		return s.continueRaces(request, raceSizeBudget)
+	}
 	return s.continueSelection(request, 2*explore.DefaultWorkBudget)
 }
 
@@ -156,18 +161,18 @@ func (s *service) continueSelection(request protocol.SelectionRequest, unitWork 
 	if err != nil {
 		return result, err
 	}
-	stage := recorder.Stage{NewSelector: func(first *Trace) recorder.Selector {
+	stage := recorder.Stage{FailingRaces: &recorder.FailingRaces{}, NewSelector: func(first *Trace) recorder.Selector {
 		selector.Selector = s.definition.newSelector(first, unitWork)
-		if selector.IsDeferred = true; progress != nil {
+		if selector.IsDeferred = request.HasStorageExecutions || !request.RetainsRaces; progress != nil {
 			selector.Progress, selector.Outcomes, selector.Range = *progress, outcomes, judge.Range(request.Part)
 		}
 		return &selector
 	}}
 	stage.OnlySelects = progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
 	if request.HasStorageExecutions {
-		stage.Storage = recorder.StorageRecordedEarlier
+		stage.Storage, stage.DefersRaces = recorder.StorageRecordedEarlier, !request.RetainsRaces
 	}
-	executions, err := s.definition.RecordWorkload(s.definition.addStage(context.Background(), stage), request.Workload, request.Servers)
+	executions, err := s.recordStage(request, stage)
 	switch {
 	case selector.Selector == nil && err != nil && !recorder.IsLateError(err):
 		return protocol.SelectionResult{FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
@@ -183,7 +188,9 @@ func (s *service) continueSelection(request protocol.SelectionRequest, unitWork 
 		return result, nil
 	}
 	result = protocol.SelectionResult{StartIndex: 1, EndIndex: len(executions), FirstExecution: executions[0].Execution}
-	if request.HasStorageExecutions {
+	if request.RetainsRaces {
+		result.StartIndex, result.FirstExecution = stage.FailingRaces.StartIndex, trace.Execution{Coverage: stage.FailingRaces.Coverage}
+	} else if request.HasStorageExecutions {
 		result.FirstExecution = trace.Execution{Coverage: selector.selection.Coverage}
 		for result.StartIndex < result.EndIndex && executions[result.StartIndex].Execution.IsForStorage() {
 			result.StartIndex++

@@ -34,37 +34,49 @@ def check(io):
         io.expect("/leader1", 0, "ready")
 `
 
-// selectInUnits returns the trace file that the units of a selection write, and the number of their parts.
-func selectInUnits(t *testing.T, unitWork explore.Work) (content []byte, partCount int) {
-	t.Helper()
-	s := &service{definition: Definition{
+func newStripefsService() *service {
+	return &service{definition: Definition{
 		BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases,
 		GetGuarantees: stripefs.DeclareGuarantees, FileAccess: &FileAccess{OpenFileSystem: oracle.OpenFileSystem},
 		RecordWorkload: workload.Options{}.RecordSource,
 	}}
-	request := protocol.SelectionRequest{RecordRequest: protocol.RecordRequest{
-		Workload: trace.Workload{
-			Main:           "a.star",
-			Files:          map[string][]byte{"a.star": []byte(racingScript)},
-			ExecutionLimit: 1,
-		},
+}
+
+func newRacingRequest(t *testing.T) protocol.SelectionRequest {
+	t.Helper()
+	return protocol.SelectionRequest{RecordRequest: protocol.RecordRequest{
+		Workload:   trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(racingScript)}, ExecutionLimit: 1},
 		Servers:    testutil.RequireValue(workload.Options{}.GetServers())(t),
 		OutputPath: filepath.Join(t.TempDir(), "a.trace"),
 	}}
-	for {
-		result := testutil.RequireValue(s.continueSelection(request, unitWork))(t)
-		if result.EndIndex > 0 {
-			if result.EndIndex < 3 || result.FirstExecution.HasSelectionLimit() {
-				t.Fatalf("the result is %+v, expected a complete search with at least 3 executions", result)
-			}
-			return testutil.RequireValue(os.ReadFile(request.OutputPath))(t), partCount
-		}
+}
+
+// runRounds returns the last result of the units that continueWork divides request into, and the number of their parts.
+func runRounds(
+	t *testing.T, request protocol.SelectionRequest, continueWork func(protocol.SelectionRequest) (protocol.SelectionResult, error),
+) (result protocol.SelectionResult, partCount int) {
+	t.Helper()
+	for result = testutil.RequireValue(continueWork(request))(t); len(result.Parts) > 0; result = testutil.RequireValue(continueWork(request))(t) {
 		request.Progress, request.Outcomes, partCount = result.Progress, nil, partCount+len(result.Parts)
 		child := request
 		for _, child.Part = range result.Parts {
-			request.Outcomes = append(request.Outcomes, testutil.RequireValue(s.continueSelection(child, unitWork))(t).Outcomes)
+			request.Outcomes = append(request.Outcomes, testutil.RequireValue(continueWork(child))(t).Outcomes)
 		}
 	}
+	return result, partCount
+}
+
+// selectInUnits returns the trace file that the units of a selection write, and the number of their parts.
+func selectInUnits(t *testing.T, unitWork explore.Work) (content []byte, partCount int) {
+	t.Helper()
+	s, request := newStripefsService(), newRacingRequest(t)
+	result, partCount := runRounds(t, request, func(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
+		return s.continueSelection(request, unitWork)
+	})
+	if result.EndIndex < 3 || result.FirstExecution.HasSelectionLimit() {
+		t.Fatalf("the result is %+v, expected a complete search with at least 3 executions", result)
+	}
+	return testutil.RequireValue(os.ReadFile(request.OutputPath))(t), partCount
 }
 
 func TestSelectionDoesNotDependOnItsDivision(t *testing.T) {

@@ -62,6 +62,17 @@ const (
 	UnrecordedExecutions = "unrecorded_executions"
 )
 
+// DeferredRaces is the ScheduleCoverage.Kind whose Text is the result of GetDeferredRaces.
+const DeferredRaces = "deferred_races"
+
+// GetDeferredRaces returns the races that a job on the first execution e must still judge, which only its target decodes, or "".
+func (e Execution) GetDeferredRaces() string {
+	if index := slices.IndexFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == DeferredRaces }); index >= 0 {
+		return e.Coverage[index].Text
+	}
+	return ""
+}
+
 // IsDeferred reports whether e is a first execution whose other schedules a job must still search.
 func (e Execution) IsDeferred() bool { return e.hasCoverage(DeferredExecutions) }
 

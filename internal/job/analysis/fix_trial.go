@@ -96,6 +96,9 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	switch {
 	case !changed.Execution.IsDeferred():
 		result.Children = listExecutionUnits(digest.Hash{}, header.ExecutionCount)
+		if !request.HasOneExecution {
+			result.Children = append(result.Children, listRaceUnits(hash, changed.Execution)...)
+		}
 	case request.SelectsConcurrently:
 		result.Children = listExecutionUnits(hash, 1)
 	default:

@@ -57,7 +57,7 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 			startTrace(&result, spec, stored)
 			return result, err
 		}
-		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && first.Execution.IsDeferred() {
+		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && (first.Execution.IsDeferred() || first.Execution.GetDeferredRaces() != "") {
 			startTrace(&result, spec, recording.StoredTrace{Hash: spec.Trace, ExecutionCount: header.ExecutionCount, First: first.Execution})
 			return result, nil
 		}
@@ -71,14 +71,15 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 }
 
 // lacksScheduleSearch reports whether the trace at tracePath has several ranks of a script whose classes were not searched,
-// and does not say so: an earlier release has recorded it, or another build has deferred the search.
+// and does not say so: an earlier release has recorded it, or another build has deferred the search or its races.
 func lacksScheduleSearch(tracePath string) bool {
 	first, err := trace.ReadFileWithoutData(tracePath)
 	statesCoverage := func(entry sdktrace.ScheduleCoverage) bool {
 		return entry.Kind == sdktrace.ScheduleClasses || entry.Kind == sdktrace.ScheduleBound
 	}
 	return err == nil && first.Workload.Main != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
-		len(first.Processes) > len(first.Servers)+1 && !slices.ContainsFunc(first.Execution.Coverage, statesCoverage)
+		len(first.Processes) > len(first.Servers)+1 &&
+		(!slices.ContainsFunc(first.Execution.Coverage, statesCoverage) || first.Execution.GetDeferredRaces() != "")
 }
 
 // startTrace sets the children of the unit that has stored the job's trace.
@@ -88,6 +89,8 @@ func startTrace(result *job.Result, spec job.Spec, stored recording.StoredTrace)
 		arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: stored.ExecutionCount > 1 && acceptsStorageExecutions(spec)}
 		result.Children = []job.Unit{selectionKind.NewUnit(arguments, stored.Hash)}
 		startDeferredTrace(result, stored, arguments.HasStorageExecutions)
+	case stored.First.GetDeferredRaces() != "":
+		result.Children = append(listStoredExecutionUnits(stored.Hash, stored), listRaceUnits(stored.Hash, stored.First)...)
 	case stored.ExecutionCount == 1:
 		result.Children = []job.Unit{{}}
 	default:

@@ -35,6 +35,8 @@ type selectionArguments struct {
 	TestsOnlyApplication bool
 	// HasStorageExecutions is that of protocol.SelectionRequest.
 	HasStorageExecutions bool
+	// JudgesRaces selects the deferred races of Trace instead of its schedules. RetainsRaces is that of protocol.SelectionRequest.
+	JudgesRaces, RetainsRaces bool
 }
 
 // selectionOutput is the blob that a unit of selectionKind passes to its children and to the join. Data is the
@@ -47,6 +49,14 @@ type selectionOutput struct {
 // listDeferredUnits returns the first units of a trace whose first execution is deferred, and which explores no other.
 func listDeferredUnits(arguments selectionArguments) []job.Unit {
 	return append([]job.Unit{selectionKind.NewUnit(arguments, arguments.Trace)}, listExecutionUnits(arguments.Trace, 1)...)
+}
+
+// listRaceUnits returns the unit that judges the deferred races of first, if it has any. traceHash is that of its trace.
+func listRaceUnits(traceHash digest.Hash, first sdktrace.Execution) []job.Unit {
+	if first.GetDeferredRaces() == "" {
+		return nil
+	}
+	return []job.Unit{selectionKind.NewUnit(selectionArguments{Trace: traceHash, JudgesRaces: true}, traceHash)}
 }
 
 // acceptsStorageExecutions reports whether a record command selects them as the job would. It does not know the job's options.
@@ -63,6 +73,7 @@ func startDeferredTrace(result *job.Result, stored recording.StoredTrace, hasSto
 			return entry.Kind == sdktrace.DeferredExecutions
 		})
 		result.Summary.AddCoverage(finding.ListScheduleCoverage(stored.First)...)
+		result.Children = append(result.Children, listRaceUnits(stored.Hash, stored.First)...)
 	}
 	result.Children = append(result.Children, listStoredExecutionUnits(stored.Hash, stored)...)
 }
@@ -92,7 +103,15 @@ func executeSelectionUnit(
 	}()
 	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
 	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
-	recording.ApplyOptions(spec, &request.Workload)
+	revision := 2
+	switch {
+	case arguments.JudgesRaces:
+		request.Races = source.Execution.GetDeferredRaces()
+	case arguments.RetainsRaces: // The executions of the record command, which has had no options, must recur.
+		request.RetainsRaces, revision = true, 3
+	default:
+		recording.ApplyOptions(spec, &request.Workload)
+	}
 	if len(arguments.Insertions) > 0 {
 		request.Workload.Files = sourcetext.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
 	}
@@ -105,6 +124,9 @@ func executeSelectionUnit(
 		return result, nil
 	case err != nil:
 		return result, err
+	case selected.HasFailingRace:
+		arguments = selectionArguments{Trace: arguments.Trace, HasStorageExecutions: selected.HasStorageExecutions, RetainsRaces: true}
+		return job.Result{Children: []job.Unit{selectionKind.NewUnit(arguments, arguments.Trace)}}, nil
 	case len(selected.Progress)+len(selected.Outcomes) > 0:
 		return arguments.scheduleParts(ctx, environment, selected)
 	}
@@ -114,7 +136,7 @@ func executeSelectionUnit(
 	if selected.StartIndex == selected.EndIndex {
 		return result, nil
 	}
-	result.Summary.Recording = &report.Recording{Revision: 2}
+	result.Summary.Recording = &report.Recording{Revision: revision}
 	stored, err := recording.StoreTrace(ctx, spec, environment, request.OutputPath, &result)
 	if stored.ExecutionCount > 0 {
 		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[min(max(1, selected.StartIndex), stored.ExecutionCount):]

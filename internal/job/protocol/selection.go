@@ -16,6 +16,10 @@ type SelectionRequest struct {
 	RecordRequest
 	// HasStorageExecutions means that the job explores those of a record command with DeferralVariable.
 	HasStorageExecutions bool
+	// Races, unless empty, is a result of trace.Execution.GetDeferredRaces. The request then judges those instead of schedules.
+	Races string
+	// RetainsRaces repeats the selection after SelectionResult.HasFailingRace. Only the executions of those races are new.
+	RetainsRaces bool
 	// Progress is empty at the start, and otherwise that of the previous SelectionResult.
 	Progress []byte
 	// Part, unless zero, is one of the Parts of that result, and asks only for its Outcomes.
@@ -36,6 +40,8 @@ type SelectionResult struct {
 	// The new executions have the indexes from StartIndex to before EndIndex. FirstExecution has the coverage that the job lacks.
 	StartIndex, EndIndex int
 	FirstExecution       trace.Execution
+	// HasFailingRace asks for a request with RetainsRaces and HasStorageExecutions.
+	HasFailingRace, HasStorageExecutions bool
 	// FirstError is the error of the first execution.
 	FirstError string
 }

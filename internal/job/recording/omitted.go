@@ -46,7 +46,8 @@ func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
 	if err != nil {
 		return nil // The first unit of the execution reports err.
 	}
-	hasOmission := slices.ContainsFunc(first.Execution.Coverage, isOmission) || first.Execution.IsDeferred()
+	hasOmission := slices.ContainsFunc(first.Execution.Coverage, isOmission) || first.Execution.IsDeferred() ||
+		first.Execution.GetDeferredRaces() != ""
 	if (!hasOmission || !NeedsAllExecutions(spec)) && !RaisesSelectionBudget(spec, first.Execution) {
 		return nil
 	}

@@ -1,0 +1,147 @@
+package recorder
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+// The plans beyond the retained executions are called races. The selector judges them one after another, and only one with
+// a new failure is retained, after all other executions. Most jobs have no such race. A job therefore judges its races in any
+// order and division, and runs the sequential loop only if one fails. See journal/critical-path.md.
+
+// Races is the progress of such a job. The Text of trace.DeferredRaces is the encoding of its start, in Base64.
+type Races struct {
+	Queue []racePlan
+	// Signatures are those of the recorded executions. The first RetainedCount belong to retained ones.
+	Signatures    []xxh3.Uint128
+	RetainedCount int
+	// HasFailure means that a race has a failure, a limit or an error, so that the sequential loop must run.
+	HasFailure bool
+	// HasDeferredSelection means that this loop has to follow a selection with StorageRecordedEarlier.
+	HasDeferredSelection bool
+	// ExecutionSize is measureTrace of the first execution.
+	ExecutionSize                  int
+	IdleRequestLimit, RequestLimit int
+}
+
+// racePlan has the fields of plan that listPlans and addNextPlan set.
+type racePlan struct {
+	RankOrder, Preemption, Resumption int
+	DirectoryServers                  Assignment
+	Timers                            timerPolicy
+	ReversesServerWaits               bool
+}
+
+func exportPlans(plans []plan) (exported []racePlan) {
+	for _, p := range plans {
+		exported = append(exported, racePlan{p.rankOrder, p.preemption, p.resumption, p.directoryServers, p.timers, p.reversesServerWaits})
+	}
+	return exported
+}
+
+func (r racePlan) importPlan() plan {
+	return plan{
+		rankOrder: r.RankOrder, preemption: r.Preemption, resumption: r.Resumption,
+		directoryServers: r.DirectoryServers, timers: r.Timers, reversesServerWaits: r.ReversesServerWaits,
+	}
+}
+
+func (s *executionSet) judgesRaces() bool {
+	return len(s.plans) > 0 && s.selector != nil && !s.executions[0].Workload.TestsOnlyApplication
+}
+
+func (s *executionSet) deferRaces(hasDeferredSelection bool) {
+	if !s.judgesRaces() {
+		return
+	}
+	if s.signatures == nil {
+		s.addSignature(s.executions[0])
+	}
+	encoded := codec.MustMarshal(Races{
+		Queue: exportPlans(s.plans), Signatures: s.signatures, RetainedCount: len(s.signatures), HasDeferredSelection: hasDeferredSelection,
+		ExecutionSize: measureTrace(s.executions[0]), IdleRequestLimit: s.idleRequestLimit, RequestLimit: s.requestLimit,
+	})
+	first := &s.executions[0].Execution
+	first.Coverage = append(first.Coverage, trace.ScheduleCoverage{Kind: trace.DeferredRaces, Text: base64.StdEncoding.EncodeToString(encoded)})
+}
+
+// addFailingRaces is the sequential loop. isProgramCovered means that the selector accounts for the program.
+func (s *executionSet) addFailingRaces(ctx context.Context, isProgramCovered bool) (err error) {
+	startIndex, passedCount := len(s.executions), 0
+	for err == nil && s.judgesRaces() {
+		if s.selector.HasStorageLimit() { // A retained execution already keeps the job from passing.
+			s.addError("the remaining races were not judged, because the file system's layer has an unexplorable crash")
+			break
+		}
+		err = s.addNextPlan(ctx, func(recorded *Trace) (hasNewFailure bool) {
+			if hasNewFailure = s.selector.HasNewStorageFailure(recorded); !hasNewFailure {
+				passedCount++
+			}
+			return hasNewFailure
+		})
+	}
+	if s.addUnrecordedSchedules(); isProgramCovered {
+		s.markStorageExecutions(startIndex)
+	}
+	first := &s.executions[0].Execution
+	first.Coverage = append(first.Coverage, describePassedRaces(passedCount)...)
+	if races := s.job.stage.FailingRaces; races != nil {
+		*races = FailingRaces{startIndex, describePassedRaces(passedCount)}
+	}
+	return err
+}
+
+// FailingRaces is what the sequential loop adds to a trace: the executions from StartIndex on, and Coverage to the first.
+type FailingRaces struct {
+	StartIndex int
+	Coverage   []trace.ScheduleCoverage
+}
+
+func describePassedRaces(count int) []trace.ScheduleCoverage {
+	if count == 0 {
+		return nil
+	}
+	const text = "further races that the recorder has judged, and whose states are not counted"
+	return []trace.ScheduleCoverage{{Kind: trace.RedundantExecutions, Text: text, Count: count}}
+}
+
+// DescribeCoverage returns that of the sequential loop, once r has an empty queue and no failure.
+func (r *Races) DescribeCoverage() []trace.ScheduleCoverage {
+	return describePassedRaces(len(r.Signatures) - r.RetainedCount)
+}
+
+// judgeQueue replaces r.Queue by the races that follow from it. unrecorded stands for the first execution.
+func (r *Races) judgeQueue(ctx context.Context, job Job, unrecorded *Trace) error {
+	s := executionSet{
+		job: job, executions: []*Trace{unrecorded}, signatures: slices.Clone(r.Signatures), selector: job.NewSelector(unrecorded),
+		idleRequestLimit: r.IdleRequestLimit, requestLimit: r.RequestLimit,
+	}
+	for _, race := range r.Queue {
+		s.plans = append(s.plans, race.importPlan())
+	}
+	for count := len(s.plans); count > 0 && !r.HasFailure; count-- {
+		err := s.addNextPlan(ctx, func(recorded *Trace) bool {
+			r.HasFailure = s.selector.HasNewStorageFailure(recorded)
+			return false
+		})
+		r.HasFailure = r.HasFailure || err != nil || len(s.errors) > 0
+	}
+	r.Queue, r.Signatures = exportPlans(s.plans), s.signatures
+	return ctx.Err()
+}
+
+// AddPart adds the result of judging a part of the queue.
+func (r *Races) AddPart(part Races) {
+	r.Queue, r.HasFailure = append(r.Queue, part.Queue...), r.HasFailure || part.HasFailure
+	for _, signature := range part.Signatures {
+		if !slices.Contains(r.Signatures, signature) {
+			r.Signatures = append(r.Signatures, signature)
+		}
+	}
+}
