@@ -181,7 +181,7 @@ func (t *table[G, K, V]) storeValue(group G, key K, value V) {
 
 func (t *table[G, K, V]) setValue(group G, key K, value V) {
 	if t.storeValue(group, key, value); t.log != nil {
-		t.logChange(group, key, encodeValue(value))
+		t.logChange(group, key, encodeValue(&value))
 	}
 }
 
@@ -205,7 +205,7 @@ func sortValuesByKey[K cmp.Ordered, V any](values map[K]V) (sorted []V) {
 func (t *table[G, K, V]) deleteGroup(group G) {
 	keys := map[string]K{}
 	for key := range t.groups[group] {
-		keys[string(encodeValue(key))] = key
+		keys[string(encodeValue(&key))] = key
 	}
 	for _, key := range sortValuesByKey(keys) {
 		t.deleteValue(group, key)
@@ -213,7 +213,7 @@ func (t *table[G, K, V]) deleteGroup(group G) {
 }
 
 func (t *table[G, K, V]) logChange(group G, key K, value []byte) {
-	change := row{Key: append([]byte{t.index}, encodeValue(tableKey[G, K]{Group: group, Key: key})...), Value: value}
+	change := row{Key: append([]byte{t.index}, encodeValue(&tableKey[G, K]{Group: group, Key: key})...), Value: value}
 	if !slices.Equal(t.log.values[string(change.Key)], value) {
 		t.log.applyChange(change)
 		t.log.unacknowledged = append(t.log.unacknowledged, change)

@@ -25,7 +25,9 @@ const (
 
 // layout describes a type that consists of booleans, integers, strings, slices, arrays, pointers and structs without options.
 type layout struct {
-	kind reflect.Kind
+	kind      reflect.Kind
+	described reflect.Type
+	size      uintptr
 	// element is nil for a slice of bytes.
 	element *layout
 	// head and fields are those of a struct.
@@ -33,11 +35,13 @@ type layout struct {
 	fields []fieldLayout
 	// zero is the encoding of the zero value of a struct that has only integers, booleans and such structs, and otherwise nil.
 	zero []byte
+	// hasPayload is whether the type has a string or a slice.
+	hasPayload bool
 }
 
 type fieldLayout struct {
 	*layout
-	index int
+	offset uintptr
 	// key is empty in an array.
 	key []byte
 }
@@ -62,22 +66,26 @@ func newLayout(described reflect.Type, remainingDepth int) *layout {
 	if remainingDepth == 0 || described.PkgPath() != "" && hasOwnEncoding(reflect.New(described).Interface()) {
 		return nil
 	}
-	switch kind := described.Kind(); {
+	result := &layout{kind: described.Kind(), described: described, size: described.Size()}
+	switch kind := result.kind; {
 	case kind == reflect.Bool, kind == reflect.String, described == reflect.TypeFor[[]byte]():
-		return &layout{kind: kind}
+		result.hasPayload = kind != reflect.Bool
 	case kind >= reflect.Int && kind <= reflect.Int64:
-		return &layout{kind: reflect.Int}
+		result.kind = reflect.Int
 	case kind >= reflect.Uint && kind <= reflect.Uint64:
-		return &layout{kind: reflect.Uint}
+		result.kind = reflect.Uint
 	case kind == reflect.Struct:
 		return newStructLayout(described, remainingDepth-1)
 	case kind == reflect.Pointer && described.Elem().Kind() != reflect.Pointer,
 		(kind == reflect.Slice || kind == reflect.Array) && described.Elem().Kind() != reflect.Uint8:
-		if element := newLayout(described.Elem(), remainingDepth-1); element != nil {
-			return &layout{kind: kind, element: element}
+		if result.element = newLayout(described.Elem(), remainingDepth-1); result.element == nil {
+			return nil
 		}
+		result.hasPayload = kind == reflect.Slice || result.element.hasPayload
+	default:
+		return nil
 	}
-	return nil
+	return result
 }
 
 func hasOwnEncoding(pointer any) bool {
@@ -89,7 +97,7 @@ func hasOwnEncoding(pointer any) bool {
 }
 
 func newStructLayout(described reflect.Type, remainingDepth int) *layout {
-	result, majorType := &layout{kind: reflect.Struct, fields: make([]fieldLayout, 0, described.NumField())}, byte(mapType)
+	result, majorType := &layout{kind: reflect.Struct, described: described, size: described.Size()}, byte(mapType)
 	hasOmittedField := false
 	for index := range described.NumField() {
 		field := described.Field(index)
@@ -101,7 +109,7 @@ func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 			hasOmittedField = true
 			continue
 		}
-		added := fieldLayout{layout: newLayout(field.Type, remainingDepth), index: index}
+		added := fieldLayout{layout: newLayout(field.Type, remainingDepth), offset: field.Offset}
 		name := cmp.Or(field.Tag.Get("json"), field.Name)
 		hasOptions := field.Tag != "" && field.Tag != reflect.StructTag(`json:"`+name+`"`) || strings.ContainsAny(name, ",-")
 		if added.layout == nil || !field.IsExported() || field.Anonymous || hasOptions {
@@ -110,12 +118,12 @@ func newStructLayout(described reflect.Type, remainingDepth int) *layout {
 		if majorType == mapType {
 			added.key = append(appendHead(make([]byte, 0, 32), textType, uint64(len(name))), name...)
 		}
-		result.fields = append(result.fields, added)
+		result.fields, result.hasPayload = append(result.fields, added), result.hasPayload || added.hasPayload
 	}
 	slices.SortStableFunc(result.fields, func(a, b fieldLayout) int { return bytes.Compare(a.key, b.key) })
 	result.head = appendHead(nil, majorType, uint64(len(result.fields)))
 	if !hasOmittedField && !slices.ContainsFunc(result.fields, func(field fieldLayout) bool { return field.kind > reflect.Uint && field.zero == nil }) {
-		result.zero = result.appendValue(nil, reflect.Zero(described), nil)
+		result.zero = result.appendValue(nil, reflect.New(described).UnsafePointer(), nil)
 	}
 	return result
 }

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"reflect"
 	"slices"
+	"unsafe"
 
 	"lakemoor.example/crashcut/internal/base/heap"
 )
@@ -20,7 +21,7 @@ func MarshalMessage(value any) ([]byte, error) {
 	if l == nil {
 		return Marshal(value)
 	}
-	return l.appendValue(heap.AllocateUninitialized(usualLength + l.countPayloadBytes(pointer.Elem()))[:0], pointer.Elem(), nil), nil
+	return l.appendValue(heap.AllocateUninitialized(usualLength + l.countPayloadBytes(pointer.UnsafePointer()))[:0], pointer.UnsafePointer(), nil), nil
 }
 
 // UnmarshalMessage is Unmarshal, and faster for the result of MarshalMessage.
@@ -39,7 +40,7 @@ type retainFunction = func([]byte) []byte
 func unmarshalMessage(data []byte, value any, retain retainFunction) error {
 	pointer := reflect.ValueOf(value)
 	if l := getLayout(pointer); l != nil {
-		if rest, isDecoded := l.decodeValue(data, pointer.Elem(), retain); isDecoded && len(rest) == 0 {
+		if rest, isDecoded := l.decodeValue(data, pointer.UnsafePointer(), retain); isDecoded && len(rest) == 0 {
 			return nil
 		}
 	}
@@ -50,6 +51,10 @@ func appendHead(data []byte, majorType byte, argument uint64) []byte {
 	if argument < firstLongArgument {
 		return append(data, majorType<<5|byte(argument))
 	}
+	return appendLongHead(data, majorType, argument)
+}
+
+func appendLongHead(data []byte, majorType byte, argument uint64) []byte {
 	widthExponent := bits.Len(uint(bits.Len64(argument)-1) / 8)
 	width := 1 << widthExponent
 	data = append(data, majorType<<5|byte(firstLongArgument+widthExponent))
@@ -76,141 +81,188 @@ func parseHead(data []byte) (majorType byte, argument uint64, length int) {
 	return majorType, argument, 1 + width
 }
 
+// Each value below points to one of the type that l describes. Reflection took half of the time.
+
+// getElements returns the first element of a slice or an array, which is nil for a nil slice, and their number.
+func (l *layout) getElements(value unsafe.Pointer) (first unsafe.Pointer, count int) {
+	if l.kind == reflect.Array {
+		return value, l.described.Len()
+	}
+	return *(*unsafe.Pointer)(value), len(*(*[]struct{})(value))
+}
+
+// loadInteger extends the sign unless the kind of l is reflect.Uint.
+func (l *layout) loadInteger(value unsafe.Pointer) (result int64) {
+	switch l.size {
+	case 8:
+		return *(*int64)(value)
+	case 4:
+		result = int64(*(*int32)(value))
+	case 2:
+		result = int64(*(*int16)(value))
+	default:
+		result = int64(*(*int8)(value))
+	}
+	if l.kind == reflect.Uint {
+		return result & (1<<(8*l.size) - 1)
+	}
+	return result
+}
+
+// storeInteger reports whether the type can hold integer.
+func (l *layout) storeInteger(value unsafe.Pointer, integer int64) bool {
+	switch l.size {
+	case 8:
+		*(*int64)(value) = integer
+		return true
+	case 4:
+		*(*int32)(value) = int32(integer)
+	case 2:
+		*(*int16)(value) = int16(integer)
+	default:
+		*(*int8)(value) = int8(integer)
+	}
+	return l.loadInteger(value) == integer
+}
+
 // countPayloadBytes returns an upper bound of the encoded size of the byte slices and strings in value.
-func (l *layout) countPayloadBytes(value reflect.Value) (count int) {
+func (l *layout) countPayloadBytes(value unsafe.Pointer) (count int) {
 	const maxHeadLength = 9
 	switch {
-	case l.kind == reflect.Pointer && value.IsNil():
-	case l.kind == reflect.Pointer:
-		return l.element.countPayloadBytes(value.Elem())
-	case l.element != nil:
-		for index := range value.Len() {
-			count += l.element.countPayloadBytes(value.Index(index))
+	case l.kind == reflect.Struct:
+		for index := range l.fields {
+			if field := &l.fields[index]; field.hasPayload {
+				count += field.countPayloadBytes(unsafe.Add(value, field.offset))
+			}
 		}
-	case l.kind == reflect.Slice || l.kind == reflect.String:
-		return value.Len() + min(value.Len(), maxHeadLength)
-	}
-	for index := range l.fields {
-		if field := &l.fields[index]; field.kind > reflect.Uint && field.zero == nil {
-			count += field.countPayloadBytes(value.Field(field.index))
+	case l.element == nil && l.hasPayload:
+		length := len(*(*string)(value)) // A slice begins like a string.
+		return length + min(length, maxHeadLength)
+	case l.element == nil || !l.element.hasPayload:
+	case l.kind != reflect.Pointer:
+		first, length := l.getElements(value)
+		for index := range uintptr(length) {
+			count += l.element.countPayloadBytes(unsafe.Add(first, index*l.element.size))
 		}
+	case *(*unsafe.Pointer)(value) != nil:
+		return l.element.countPayloadBytes(*(*unsafe.Pointer)(value))
 	}
 	return count
 }
 
 // appendValue moves all but the end of the encoding to pieces, unless that is nil.
-func (l *layout) appendValue(data []byte, value reflect.Value, pieces *[][]byte) []byte {
+func (l *layout) appendValue(data []byte, value unsafe.Pointer, pieces *[][]byte) []byte {
 	switch {
-	case l.kind == reflect.Uint:
-		return appendHead(data, unsignedType, value.Uint())
-	case l.kind == reflect.Int && value.Int() < 0:
-		return appendHead(data, negativeType, uint64(^value.Int()))
-	case l.kind == reflect.Int:
-		return appendHead(data, unsignedType, uint64(value.Int()))
-	case l.kind == reflect.Bool && value.Bool():
-		return appendHead(data, simpleType, trueValue)
-	case l.kind == reflect.Bool:
-		return appendHead(data, simpleType, falseValue)
-	case l.kind == reflect.String:
-		return append(appendHead(data, textType, uint64(value.Len())), value.String()...)
-	case l.zero != nil && value.IsZero():
-		return append(data, l.zero...)
 	case l.kind == reflect.Struct:
 		data = append(data, l.head...)
 		for index := range l.fields {
 			field := &l.fields[index]
-			data = field.appendValue(append(data, field.key...), value.Field(field.index), pieces)
+			if len(field.key) > 0 {
+				data = append(data, field.key...)
+			}
+			data = field.appendValue(data, unsafe.Add(value, field.offset), pieces)
 		}
 		return data
-	case l.kind != reflect.Array && value.IsNil():
+	case l.kind == reflect.Uint || l.kind == reflect.Int:
+		integer := l.loadInteger(value)
+		if integer < 0 && l.kind == reflect.Int {
+			return appendHead(data, negativeType, uint64(^integer))
+		}
+		return appendHead(data, unsignedType, uint64(integer))
+	case l.kind == reflect.Bool && *(*bool)(value):
+		return appendHead(data, simpleType, trueValue)
+	case l.kind == reflect.Bool:
+		return appendHead(data, simpleType, falseValue)
+	case l.kind == reflect.String:
+		text := *(*string)(value)
+		return append(appendHead(data, textType, uint64(len(text))), text...)
+	case l.kind != reflect.Array && *(*unsafe.Pointer)(value) == nil:
 		return appendHead(data, simpleType, nullValue)
 	case l.kind == reflect.Pointer:
-		return l.element.appendValue(data, value.Elem(), pieces)
-	case l.element == nil && pieces != nil && value.Len() >= minimumPieceLength:
-		data = appendHead(data, bytesType, uint64(value.Len()))
-		*pieces = append(*pieces, slices.Clip(data), value.Bytes())
-		return data[len(data):]
+		return l.element.appendValue(data, *(*unsafe.Pointer)(value), pieces)
 	case l.element == nil:
-		return append(appendHead(data, bytesType, uint64(value.Len())), value.Bytes()...)
+		content := *(*[]byte)(value)
+		if data = appendHead(data, bytesType, uint64(len(content))); pieces == nil || len(content) < minimumPieceLength {
+			return append(data, content...)
+		}
+		*pieces = append(*pieces, slices.Clip(data), content)
+		return data[len(data):]
 	}
-	data = appendHead(data, arrayType, uint64(value.Len()))
-	for index := range value.Len() {
-		data = l.element.appendValue(data, value.Index(index), pieces)
+	first, count := l.getElements(value)
+	data = appendHead(data, arrayType, uint64(count))
+	for index := range uintptr(count) {
+		data = l.element.appendValue(data, unsafe.Add(first, index*l.element.size), pieces)
 	}
 	return data
 }
 
 // decodeValue is the inverse of appendValue.
-func (l *layout) decodeValue(data []byte, value reflect.Value, retain retainFunction) (rest []byte, isDecoded bool) {
-	if l.zero != nil && bytes.HasPrefix(data, l.zero) {
-		value.SetZero()
-		return data[len(l.zero):], true
-	}
+func (l *layout) decodeValue(data []byte, value unsafe.Pointer, retain retainFunction) (rest []byte, isDecoded bool) {
 	if l.kind == reflect.Struct {
-		data, isDecoded = bytes.CutPrefix(data, l.head)
-		for index := range l.fields {
-			field := &l.fields[index]
-			if !isDecoded || len(field.key) > 0 && !bytes.HasPrefix(data, field.key) {
-				return nil, false
-			}
-			data, isDecoded = field.decodeValue(data[len(field.key):], value.Field(field.index), retain)
-		}
-		return data, isDecoded
+		return l.decodeFields(data, value, retain)
 	}
 	majorType, argument, length := parseHead(data)
-	if l.kind == reflect.Pointer && (majorType != simpleType || argument != nullValue) {
-		if value.IsNil() {
-			value.Set(reflect.New(value.Type().Elem()))
+	isNull := majorType == simpleType && argument == nullValue
+	if l.kind == reflect.Pointer && !isNull {
+		if *(*unsafe.Pointer)(value) == nil {
+			*(*unsafe.Pointer)(value) = reflect.New(l.element.described).UnsafePointer()
 		}
-		return l.element.decodeValue(data, value.Elem(), retain)
+		return l.element.decodeValue(data, *(*unsafe.Pointer)(value), retain)
 	}
 	switch data = data[length:]; {
 	case length == 0:
-		return nil, false
-	case majorType <= negativeType || majorType == simpleType:
-		return data, l.setScalar(value, majorType, argument)
+	case l.kind == reflect.Uint:
+		return data, majorType == unsignedType && l.storeInteger(value, int64(argument))
+	case l.kind == reflect.Int:
+		return data, majorType <= negativeType && int64(argument) >= 0 && l.storeInteger(value, int64(argument)^-int64(majorType))
+	case l.kind == reflect.Bool && majorType == simpleType && (argument == falseValue || argument == trueValue):
+		*(*bool)(value) = argument == trueValue
+		return data, true
+	case l.kind == reflect.Pointer:
+		*(*unsafe.Pointer)(value) = nil
+		return data, true
+	case l.kind == reflect.Slice && isNull:
+		*(*[]byte)(value) = nil
+		return data, true
 	case argument > uint64(len(data)):
-		return nil, false
 	case majorType == textType && l.kind == reflect.String:
-		value.SetString(string(data[:argument]))
+		*(*string)(value) = string(data[:argument])
+		return data[argument:], true
 	case majorType == bytesType && l.kind == reflect.Slice && l.element == nil:
-		value.SetBytes(retain(data[:argument]))
+		*(*[]byte)(value) = retain(data[:argument])
+		return data[argument:], true
 	case majorType == arrayType && l.element != nil && argument > 0:
 		return l.decodeElements(data, value, int(argument), retain)
-	default:
-		return nil, false
 	}
-	return data[argument:], true
+	return nil, false
 }
 
-func (l *layout) decodeElements(data []byte, value reflect.Value, count int, retain retainFunction) (rest []byte, isDecoded bool) {
-	if value.SetZero(); l.kind == reflect.Slice {
-		value.Grow(count)
-		value.SetLen(count)
-	} else if count != value.Len() {
-		return nil, false
+func (l *layout) decodeFields(data []byte, value unsafe.Pointer, retain retainFunction) (rest []byte, isDecoded bool) {
+	if l.zero != nil && bytes.HasPrefix(data, l.zero) {
+		clear(unsafe.Slice((*byte)(value), l.size))
+		return data[len(l.zero):], true
 	}
-	for index := range count {
-		if data, isDecoded = l.element.decodeValue(data, value.Index(index), retain); !isDecoded {
-			break
+	data, isDecoded = bytes.CutPrefix(data, l.head)
+	for index := range l.fields {
+		field := &l.fields[index]
+		if !isDecoded || len(field.key) > 0 && !bytes.HasPrefix(data, field.key) {
+			return nil, false
 		}
+		data, isDecoded = field.decodeValue(data[len(field.key):], unsafe.Add(value, field.offset), retain)
 	}
 	return data, isDecoded
 }
 
-// setScalar reports whether value can hold an item that consists of its head.
-func (l *layout) setScalar(value reflect.Value, majorType byte, argument uint64) bool {
-	switch {
-	case l.kind == reflect.Uint && majorType == unsignedType && !value.OverflowUint(argument):
-		value.SetUint(argument)
-	case l.kind == reflect.Int && majorType <= negativeType && int64(argument) >= 0 && !value.OverflowInt(int64(argument)):
-		value.SetInt(int64(argument) ^ -int64(majorType))
-	case l.kind == reflect.Bool && majorType == simpleType && (argument == falseValue || argument == trueValue):
-		value.SetBool(argument == trueValue)
-	case (l.kind == reflect.Slice || l.kind == reflect.Pointer) && majorType == simpleType && argument == nullValue:
-		value.SetZero()
-	default:
-		return false
+func (l *layout) decodeElements(data []byte, value unsafe.Pointer, count int, retain retainFunction) (rest []byte, isDecoded bool) {
+	elements := reflect.NewAt(l.described, value).Elem()
+	if elements.SetZero(); l.kind == reflect.Slice {
+		elements.Grow(count)
+		elements.SetLen(count)
 	}
-	return true
+	first, length := l.getElements(value)
+	isDecoded = length == count
+	for index := uintptr(0); isDecoded && index < uintptr(count); index++ {
+		data, isDecoded = l.element.decodeValue(data, unsafe.Add(first, index*l.element.size), retain)
+	}
+	return data, isDecoded
 }

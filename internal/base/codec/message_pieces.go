@@ -13,7 +13,7 @@ func MarshalPieces(value any) (prefix []byte, pieces [][]byte, err error) {
 		prefix, err = Marshal(value)
 		return prefix, nil, err
 	}
-	suffix := l.appendValue(make([]byte, 0, usualLength), pointer.Elem(), &pieces)
+	suffix := l.appendValue(make([]byte, 0, usualLength), pointer.UnsafePointer(), &pieces)
 	if len(pieces) == 0 {
 		return suffix, nil, nil
 	}
