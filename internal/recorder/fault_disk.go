@@ -23,11 +23,14 @@ func (r *recorder) newErrorInjector(server int) errorInjector {
 		if call.Server, call.SectorSize = server, r.endpoints[server].SectorSize; f.hasHappened {
 			return r.repeatError(call, r.getTask(traced.current.id).call)
 		}
+		clientCall := r.getTask(traced.current.id).call
+		if f.Kind == "" {
+			call.Origin = faults.NewOrigin(&r.trace, clientCall, findDiskCaller())
+		}
 		f.execution.DiskCalls = append(f.execution.DiskCalls, *call)
 		if !r.isFaultPending(faults.IOError, server) || len(f.execution.DiskCalls) != f.Position+1 {
 			return faults.WholeEffect, nil
 		}
-		clientCall := r.getTask(traced.current.id).call
 		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), clientCall)
 		f.failedClientCall = r.findOutermostCall(clientCall)
 		mark := diskEvent{Op: trace.Mark, Offset: trace.FaultOffset, Name: trace.DiskError, Data: []byte(description), Site: findDiskCaller()}

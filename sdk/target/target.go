@@ -101,14 +101,20 @@ func (s *service) Open(request protocol.OpenRequest) (protocol.Declarations, err
 	return declarations, err
 }
 
-func (s *service) openTrace(indexed trace.Indexed, contract string) (err error) {
-	*s = service{definition: s.definition, connection: s.connection, history: s.history, indexed: indexed}
-	s.definition.declareGuarantees(indexed.Trace)
-	if s.graph, err = persistence.Build(indexed.Trace); err != nil {
+func (s *service) openTrace(indexed trace.Indexed, contract string) error {
+	if err := s.buildGraph(indexed); err != nil {
 		return err
 	}
-	s.indexed.Order = s.graph.Order
 	return s.buildProgram(contract)
+}
+
+func (s *service) buildGraph(indexed trace.Indexed) (err error) {
+	*s = service{definition: s.definition, connection: s.connection, history: s.history, indexed: indexed}
+	s.definition.declareGuarantees(indexed.Trace)
+	if s.graph, err = persistence.Build(indexed.Trace); err == nil {
+		s.indexed.Order = s.graph.Order
+	}
+	return err
 }
 
 func (s *service) buildProgram(contract string) (err error) {

@@ -84,31 +84,44 @@ func (s dataState) listFinalSyncs() (syncs []string) {
 	return syncs
 }
 
-// drawLayout returns the definition of the keyword arguments of io.create.
 func drawLayout(random *rand.Rand) string {
 	layout := drawElement(random, [][2]int{{1, 4096}, {2, 4096}, {3, 4096}, {10, 4096}, {2, 8192}, {3, 12288}}...)
-	return fmt.Sprintf("layout = {\"stripe_count\": %d, \"stripe_size\": %d}\n", layout[0], layout[1])
+	return formatLayout(layout[0], layout[1])
 }
 
-// drawPlacement returns a statement that moves the first stripe of the next file in /a to a random storage server.
-func drawPlacement(random *rand.Rand) string {
-	return fmt.Sprintf(`for _ in range(%d): io.create("/a/unused"); io.unlink("/a/unused")`, random.IntN(storageServerCount))
+// formatLayout returns the definition of the keyword arguments of io.create.
+func formatLayout(stripeCount, stripeSize int) string {
+	return fmt.Sprintf("layout = {\"stripe_count\": %d, \"stripe_size\": %d}\n", stripeCount, stripeSize)
+}
+
+// setupStyle is what varies between the setups of a family.
+type setupStyle struct {
+	// placement is a statement that moves the first stripe of the next file in /a to another storage server.
+	placement string
+	// layout is the result of formatLayout, and otherLayout the arguments of io.create for /a/other.
+	layout, otherLayout string
+	namedFileSize       int
+}
+
+func drawSetupStyle(random *rand.Rand) setupStyle {
+	placement := fmt.Sprintf(`for _ in range(%d): io.create("/a/unused"); io.unlink("/a/unused")`, random.IntN(storageServerCount))
+	return setupStyle{placement, drawLayout(random), "stripe_size = 4096", namedFileSize}
 }
 
 // formatDataSetup returns the beginning of a script, and the statements with which a rank opens both files.
-func formatDataSetup(start dataState, random *rand.Rand) (script string, opening []string) {
-	setup := []string{`io.mkdir("/a")`, `io.mkdir("/b")`, drawPlacement(random), `io.create("/a/other", stripe_size = 4096)`}
+func formatDataSetup(start dataState, style setupStyle) (script string, opening []string) {
+	setup := []string{`io.mkdir("/a")`, `io.mkdir("/b")`, style.placement, `io.create("/a/other", ` + style.otherLayout + ")"}
 	create := fmt.Sprintf("io.create(%q, **layout)", firstDataPath)
 	opening = []string{`other = io.open("/a/other")`, "file = " + create}
 	if start.size > 0 {
 		setup = append(setup, fmt.Sprintf("io.write(%s, 0, io.pattern(LABEL, %d))", create, start.size))
 		opening[1] = fmt.Sprintf("file = io.open(%q)", firstDataPath)
 	}
-	return drawLayout(random) + formatFunction("setup", "io", setup...), opening
+	return style.layout + formatFunction("setup", "io", setup...), opening
 }
 
 func newDataWorkload(start dataState, statements []string, random *rand.Rand) Workload {
-	script, opening := formatDataSetup(start, random)
+	script, opening := formatDataSetup(start, drawSetupStyle(random))
 	return Workload{Script: script + formatFunction("run", "io, rank", append(opening, statements...)...)}
 }
 

@@ -16,20 +16,29 @@ type workloadStart struct {
 	state   state
 }
 
-func drawDataStart(random *rand.Rand) workloadStart {
-	script, opening := formatDataSetup(dataStarts[0], random)
+func newDataStart(style setupStyle) workloadStart {
+	script, opening := formatDataSetup(dataStarts[0], style)
 	return workloadStart{script, opening, dataStarts[0]}
 }
 
-func drawNameStart(random *rand.Rand) workloadStart {
-	return workloadStart{script: formatNameSetup(random), state: chainState{nameState: newNameState(&plainNames), offersParents: true}}
+func newNameStart(style setupStyle) workloadStart {
+	return workloadStart{script: formatNameSetup(style), state: chainState{nameState: newNameState(&plainNames), offersParents: true}}
+}
+
+// drawFaultSetupStyle mostly returns a setup with few requests and servers, because each execution with a fault repeats it.
+func drawFaultSetupStyle(random *rand.Rand) setupStyle {
+	const usualStylePeriod = 8
+	if random.IntN(usualStylePeriod) == 0 {
+		return drawSetupStyle(random)
+	}
+	return setupStyle{"pass", formatLayout(1+random.IntN(2), 4096), "stripe_count = 2, stripe_size = 4096", 100}
 }
 
 // newDependentFamily returns count random sequences of calls on related objects. With a racerCount of 1, every third one is
 // spread over two ranks. With 2, it ends in concurrent calls of two ranks.
-func newDependentFamily(name string, count int, drawStart func(*rand.Rand) workloadStart, racerCount int) Family {
+func newDependentFamily(name string, count int, newStart func(setupStyle) workloadStart, racerCount int) Family {
 	return Family{Name: name, Count: count, build: func(_ int, random *rand.Rand) Workload {
-		start := drawStart(random)
+		start := newStart(drawFaultSetupStyle(random))
 		if racerCount == 2 {
 			return Workload{Script: start.formatRace(random)}
 		}

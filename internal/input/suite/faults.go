@@ -44,11 +44,11 @@ func listQuickFaultFamilies() []Family {
 		newFaultFamily("faults-unordered", newFaultScriptFamily(true), "unordered"),
 		newFaultFamily("faults-data1", continueAfterErrors(newDataFamily(1), 1), models...),
 		newFaultFamily("faults-names1", continueAfterErrors(newNameFamily(1), 1), models...),
-		sampleFaults(newDependentFamily("data-sequences", 600, drawDataStart, 1), 16, 1, models...),
-		sampleFaults(newDependentFamily("name-sequences", 600, drawNameStart, 1), 16, 1, weakMetadataModels...),
-		sampleFaults(newDependentFamily("data-races", 300, drawDataStart, 2), 16, 1, models...),
-		sampleFaults(newDependentFamily("name-races", 300, drawNameStart, 2), 16, 1, weakMetadataModels...),
-		sampleFaults(newCheckpointFamily(), 8, 1, weakMetadataModels...),
+		sampleFaults(newDependentFamily("data-sequences", 1000, newDataStart, 1), 8, 20, models...),
+		sampleFaults(newDependentFamily("name-sequences", 1000, newNameStart, 1), 8, 20, weakMetadataModels...),
+		sampleFaults(newDependentFamily("data-races", 400, newDataStart, 2), 8, 8, models...),
+		sampleFaults(newDependentFamily("name-races", 400, newNameStart, 2), 8, 8, weakMetadataModels...),
+		sampleFaults(newCheckpointFamily(), 4, 4, weakMetadataModels...),
 	}
 }
 

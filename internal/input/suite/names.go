@@ -166,11 +166,11 @@ func (s nameState) listFinalSyncs() (syncs []string) {
 }
 
 // formatNameSetup returns the beginning of a script that builds the initial tree, and then runs furtherSetup.
-func formatNameSetup(random *rand.Rand, furtherSetup ...string) string {
+func formatNameSetup(style setupStyle, furtherSetup ...string) string {
 	var setup []string
 	for _, e := range newNameState(nil).entries[1:] {
 		if e.path == "/a/f" {
-			setup = append(setup, drawPlacement(random))
+			setup = append(setup, style.placement)
 		}
 		if e.kind == directoryEntry {
 			setup = append(setup, fmt.Sprintf("io.mkdir(%q)", e.path))
@@ -179,7 +179,7 @@ func formatNameSetup(random *rand.Rand, furtherSetup ...string) string {
 		}
 	}
 	setup = append(setup, furtherSetup...)
-	return drawLayout(random) + formatWriteFunction(namedFileSize) + formatFunction("setup", "io", setup...)
+	return style.layout + formatWriteFunction(style.namedFileSize) + formatFunction("setup", "io", setup...)
 }
 
 // namedFileSize covers two pages.
@@ -192,7 +192,7 @@ func formatWriteFunction(size int) string {
 }
 
 func newNameWorkload(statements []string, random *rand.Rand) Workload {
-	return Workload{Script: formatNameSetup(random) + formatFunction("run", "io, rank", statements...)}
+	return Workload{Script: formatNameSetup(drawSetupStyle(random)) + formatFunction("run", "io, rank", statements...)}
 }
 
 // newNameFamily returns every sequence of length calls on a small tree.

@@ -25,7 +25,7 @@ func newNeutralFamily() Family {
 	return Family{Name: "neutral", Count: 4 * len(neutralCalls), RangeLength: 12, build: func(index int, random *rand.Rand) Workload {
 		statements := drawStatements(newNameState(&plainNames), 2, random)
 		statements = slices.Insert(statements, 2, "io.attempt(lambda: "+neutralCalls[index%len(neutralCalls)]+")")
-		setup := formatNameSetup(random, `io.mkdir("/r")`, `write_file(io, "/r/f", LABEL)`, `io.checkpoint("/r/steps", 1, "data")`)
+		setup := formatNameSetup(drawSetupStyle(random), `io.mkdir("/r")`, `write_file(io, "/r/f", LABEL)`, `io.checkpoint("/r/steps", 1, "data")`)
 		return Workload{Script: setup + formatFunction("run", "io, rank", statements...)}
 	}}
 }

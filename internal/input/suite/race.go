@@ -37,7 +37,7 @@ func newRaceFamily(name string, first, second *sequenceSet, drawFrame func(*rand
 func newDataRaceFamily(firstLength, secondLength int) Family {
 	start := dataStarts[0]
 	return newRaceFamily("data", newSequenceSet(start, firstLength), newSequenceSet(start, secondLength), func(random *rand.Rand) raceFrame {
-		script, opening := formatDataSetup(start, random)
+		script, opening := formatDataSetup(start, drawSetupStyle(random))
 		return raceFrame{script, "io, file, other", opening, []string{"io.attempt(io.fsync, file)"}}
 	})
 }
@@ -45,6 +45,6 @@ func newDataRaceFamily(firstLength, secondLength int) Family {
 func newNameRaceFamily(firstLength, secondLength int) Family {
 	start := newNameState(&plainNames)
 	return newRaceFamily("names", newSequenceSet(start, firstLength), newSequenceSet(start, secondLength), func(random *rand.Rand) raceFrame {
-		return raceFrame{script: formatNameSetup(random), parameters: "io"}
+		return raceFrame{script: formatNameSetup(drawSetupStyle(random)), parameters: "io"}
 	})
 }

@@ -3,6 +3,7 @@ package analysis
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/big"
 	"path/filepath"
 	"slices"
@@ -24,13 +25,13 @@ const faultKind job.Kind[faultArguments] = "faults"
 // fault would otherwise be attributed to many.
 const suiteFaultsKind job.Kind[suiteRange] = "suite-faults"
 
-func startSuiteFaults(_ context.Context, _ job.Spec, unit job.Unit, _ job.Environment, workloads suiteRange) (result job.Result, _ error) {
+func startSuiteFaults(_ context.Context, spec job.Spec, unit job.Unit, _ job.Environment, _ suiteRange) (result job.Result, _ error) {
 	if len(unit.Blobs) > 0 {
 		const text = "omitted until the other workloads pass"
 		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios, Text: text, Items: []string{"faults"}})
 		return result, nil
 	}
-	for _, part := range workloads.splitRange() {
+	for _, part := range listSuiteRanges(suite.GetFaultSuite(spec.Options.Suite)) {
 		result.Children = append(result.Children, faultArguments{Workloads: part}.newUnit())
 	}
 	return result, nil
@@ -96,18 +97,15 @@ func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 			return result, nil
 		}
 	}
-	workload, request, err := a.buildRequest(ctx, spec, environment)
-	if err != nil {
-		return result, err
-	}
 	u := &suiteUnit{ctx: ctx, spec: spec, environment: environment}
 	var screened protocol.FaultResult
 	err = u.useTarget(func() (err error) {
-		request.OutputPath = filepath.Join(u.client.GetDirectory(), "fault")
-		screened, err = u.client.ScreenFaults(request)
-		return u.addFaults(a.Workloads.Start, workload, screened, err)
+		for index := a.Workloads.Start; err == nil && index < max(1, a.Workloads.End); index++ {
+			screened, err = u.evaluateFaults(a, index)
+		}
+		return err
 	})
-	if screenedCount := screened.Start - a.Faults.Start; screenedCount > 0 {
+	if screenedCount := screened.Start - a.Faults.Start; screenedCount > 0 { // A range of several workloads leaves none.
 		for _, a.Faults = range (suiteRange{Start: screened.Start, End: screened.End, LeafLength: screenedCount}).splitRange() {
 			result.Children = append(result.Children, a.newUnit())
 		}
@@ -116,16 +114,26 @@ func executeFaultUnit(ctx context.Context, spec job.Spec, _ job.Unit, environmen
 	return convertDisagreement(result, err)
 }
 
+func (u *suiteUnit) evaluateFaults(a faultArguments, index int) (protocol.FaultResult, error) {
+	workload, request, err := a.buildRequest(u.ctx, u.spec, u.environment, index)
+	if err != nil {
+		return protocol.FaultResult{}, err
+	}
+	request.OutputPath = filepath.Join(u.client.GetDirectory(), fmt.Sprint("fault", index))
+	screened, err := u.client.ScreenFaults(request)
+	return screened, u.addFaults(index, workload, screened, err)
+}
+
 // buildRequest returns the zero workload for a job that is no suite.
 func (a faultArguments) buildRequest(
-	ctx context.Context, spec job.Spec, environment job.Environment,
+	ctx context.Context, spec job.Spec, environment job.Environment, index int,
 ) (workload suite.Workload, request protocol.FaultRequest, err error) {
 	request.Contract, request.RunBudget, request.Start, request.End = spec.Options.Contract, spec.Options.RunBudget, a.Faults.Start, a.Faults.End
 	if request.Kinds, err = listFaultKinds(spec); err != nil {
 		return workload, request, err
 	}
 	if a.Trace.IsZero() {
-		workload = suite.GetFaultSuite(spec.Options.Suite).GetWorkload(a.Workloads.Start)
+		workload = suite.GetFaultSuite(spec.Options.Suite).GetWorkload(index)
 		workload = workload.ReplaceModels(spec.Options.SuiteMetadataModel, spec.Options.SuiteStorageModel)
 		workload.Script = strings.Replace(workload.Script, "\n", " --faults "+strings.Join(request.Kinds, ",")+"\n", 1)
 		request.Workload, request.Servers, request.SampleSize = workload.GetSource(), workload.ListServers(), workload.FaultSampleSize

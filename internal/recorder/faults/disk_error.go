@@ -26,6 +26,8 @@ const (
 // DiskCall is a call of a server on its disk, whether it succeeds or not.
 type DiskCall struct {
 	Server, SectorSize int
+	// Origin is set only in a baseline.
+	Origin Origin
 	// Op is 0 for a call that only reads.
 	Op   trace.Op
 	Path string

@@ -9,40 +9,77 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// faultClass is equal for faults that differ only in their position, server and lost disk calls.
+// Origin is the code that makes an event or a disk call of a server.
+type Origin struct {
+	// CallName is that of the client call, or empty.
+	CallName string
+	// Site is zero for a message.
+	Site trace.Site
+}
+
+// NewOrigin returns the Origin of site in the call of t with the given index, which may be trace.None.
+func NewOrigin(t *trace.Trace, call int32, site trace.Site) Origin {
+	if call == trace.None {
+		return Origin{Site: site}
+	}
+	return Origin{t.Calls[call].Name, site}
+}
+
+// faultClass is equal for the faults that meet the same code in the same way, also in different workloads.
 type faultClass struct {
-	kind                       string
-	op                         trace.Op
-	effect                     Effect
-	hasImage, isKill, isPaused bool
+	Origin
+	kind                        string
+	effect                      Effect
+	hasImage, isKill, hasPauses bool
 }
 
-func (f Fault) getClass(baseline *Execution) faultClass {
-	class := faultClass{kind: f.Kind, effect: f.Effect, hasImage: f.Image != nil, isKill: f.Image != nil && f.Image.IsKill, isPaused: f.HasPauses}
-	if f.Kind == IOError {
-		class.op = baseline.DiskCalls[f.Position].Op
+// listClasses returns the class of each of faults. That of a restart has the origin of the server's previous event.
+func listClasses(baseline *Execution, faults []Fault) (classes []faultClass) {
+	t := baseline.Trace
+	origins := slices.Repeat([][]Origin{{{}}}, len(t.Processes))
+	for _, event := range t.Events {
+		var site trace.Site
+		if event.Site != trace.None {
+			site = t.Sites[event.Site]
+		}
+		origins[event.Process] = append(origins[event.Process], NewOrigin(t, event.Call, site))
 	}
-	return class
+	for _, f := range faults {
+		class := faultClass{kind: f.Kind, effect: f.Effect, hasImage: f.Image != nil, isKill: f.Image != nil && f.Image.IsKill, hasPauses: f.HasPauses}
+		switch f.Kind {
+		case IOError:
+			class.Origin = baseline.DiskCalls[f.Position].Origin
+		case ServerRestart:
+			class.Origin = origins[f.Process][f.Position]
+		}
+		classes = append(classes, class)
+	}
+	return classes
 }
 
-// SelectSample retains size of the faults of baseline, at random. The share of a class grows with the square root of its size, so
-// that the many images of one large write do not displace the only failure of a sync.
-func (l *FaultList) SelectSample(baseline *Execution, size int) {
-	classSizes, keys := map[faultClass]float64{}, make([]float64, len(l.Faults))
-	for _, fault := range l.Faults {
-		classSizes[fault.getClass(baseline)]++
+// Sampler selects faults of successive workloads. It counts the workloads that have had each class.
+type Sampler map[faultClass]float64
+
+// SelectSample returns size of faults, which are those of baseline, at random. A ServerLoss stays the first. The probability of
+// a class grows with the square root of its size, and falls with the number of workloads that have had it, so that rare code
+// is not displaced by the many images of a large write.
+func (s Sampler) SelectSample(baseline *Execution, faults []Fault, size int) (sample []Fault) {
+	classes, classSizes := listClasses(baseline, faults), map[faultClass]float64{}
+	for _, class := range classes {
+		if classSizes[class]++; classSizes[class] == 1 {
+			s[class]++
+		}
 	}
-	random := rand.New(rand.NewPCG(baseline.Trace.Workload.Seed, uint64(len(l.Faults))))
-	indexes := make([]int, len(l.Faults))
-	for index, fault := range l.Faults {
-		if indexes[index] = index; fault.Kind != ServerLoss {
-			keys[index] = random.ExpFloat64() * math.Sqrt(classSizes[fault.getClass(baseline)])
+	random := rand.New(rand.NewPCG(baseline.Trace.Workload.Seed, uint64(len(faults))))
+	indexes, keys := make([]int, len(faults)), make([]float64, len(faults))
+	for index, class := range classes {
+		if indexes[index] = index; class.kind != ServerLoss {
+			keys[index] = random.ExpFloat64() * math.Sqrt(classSizes[class]) * s[class]
 		}
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
-	var sample []Fault
 	for _, index := range indexes[:min(size, len(indexes))] {
-		sample = append(sample, l.Faults[index])
+		sample = append(sample, faults[index])
 	}
-	l.Faults = sample
+	return sample
 }

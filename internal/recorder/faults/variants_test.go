@@ -153,13 +153,12 @@ func TestSamplesHaveDistinctFaultsAndReachEach(t *testing.T) {
 		const sampleSize = 16
 		all, sampled := listFaults(t, baseline, faults.ServerRestart, faults.IOError, faults.RankKill), map[faults.Fault]bool{}
 		for baseline.Trace.Workload.Seed = range uint64(300) {
-			list, distinct := faults.FaultList{Faults: all}, map[faults.Fault]bool{}
-			list.SelectSample(baseline, sampleSize)
-			for _, fault := range list.Faults {
+			sample, distinct := faults.Sampler{}.SelectSample(baseline, all, sampleSize), map[faults.Fault]bool{}
+			for _, fault := range sample {
 				sampled[fault], distinct[fault] = true, true
 			}
-			if len(distinct) != sampleSize || list.Faults[0].Kind != faults.ServerLoss {
-				t.Fatalf("the sample is %+v, expected the loss of a server and %d other faults", list.Faults, sampleSize-1)
+			if len(distinct) != sampleSize || sample[0].Kind != faults.ServerLoss {
+				t.Fatalf("the sample is %+v, expected the loss of a server and %d other faults", sample, sampleSize-1)
 			}
 		}
 		if len(sampled) != len(all) {
