@@ -23,7 +23,7 @@ var faultSuiteName = flag.String("fault-suite", "", "run the workloads with faul
 
 // Without -fault-suite, only these workloads and mutants run.
 var (
-	defaultFaultWorkloads = []string{"faults-append-and-sync", "faults-racing-rename", "faults-unordered-partial-rewrite"}
+	defaultFaultWorkloads = []string{"faults-append-and-sync", "faults-racing-rename", "faults-partial-rewrite"}
 	defaultFaultMutants   = []string{"fdatasync-error-ignored", "repeated-boot-verifier", "rename-not-cached", "read-error-is-hole"}
 )
 

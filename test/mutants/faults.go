@@ -33,7 +33,7 @@ var FaultMutants = []Mutant{
 			Old: "if err := s.disk.Fsync(chunksPath); err != nil { return err }",
 			New: "_ = s.disk.Fsync(chunksPath)",
 		}},
-		Workload: "faults-unordered-append-and-sync", Title: "durable data lost if a disk fsync fails in .*syncChunk",
+		Workload: "faults-append-and-sync", Title: "durable data lost if a disk fsync fails in .*syncChunk",
 	},
 	{
 		Name: "short-write-accepted", Description: "a write that ends with ENOSPC counts as complete",
@@ -150,7 +150,7 @@ var FaultMutants = []Mutant{
 			Old: "return local.Syncfs()",
 			New: "return nil",
 		}},
-		Workload: "faults-unordered-append-and-sync", Title: "durable data lost if a storage server restarts",
+		Workload: "faults-append-and-sync", Title: "durable data lost if a storage server restarts",
 	},
 	{
 		Name: "stale-chunks-kept", Description: "a restarted storage server serves the stale data beyond a chunk's synced length",
@@ -177,7 +177,7 @@ var FaultMutants = []Mutant{
 			Old: "errors.Join(err, file.Close())",
 			New: "file.Close()",
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint corrupt if fsync fails in .*writeData",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint corrupt if fsync fails in .*writeData",
 	},
 	{
 		Name: "manifest-sync-error-ignored", Description: "Save ignores the error of the manifest's fsync",
@@ -186,7 +186,7 @@ var FaultMutants = []Mutant{
 			Old: "return file.Sync()",
 			New: "_ = file.Sync(); return nil",
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "restore failed if fsync fails in .*writeManifest",
+		Workload: "faults-checkpoint-file-per-rank", Title: "restore failed if fsync fails in .*writeManifest",
 	},
 	{
 		Name: "commit-sync-error-ignored", Description: "Save reports a step whose last fsync_dir has failed",
@@ -195,7 +195,7 @@ var FaultMutants = []Mutant{
 			Old: "if err := s.session.SyncDirectory(directory); err != nil { return err }",
 			New: "if err := s.session.SyncDirectory(directory); err != nil { return nil }",
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint lost if fsync_dir fails in .*commitStep",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint lost if fsync_dir fails in .*commitStep",
 	},
 	{
 		Name: "error-of-rank-zero-ignored", Description: "a Save that fails on rank 0 succeeds on the others",
@@ -204,7 +204,7 @@ var FaultMutants = []Mutant{
 			Old: `status.Error != ""`,
 			New: `status.Error != "" && rank > 0`,
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint lost if rename fails in .*commitStep",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint lost if rename fails in .*commitStep",
 	},
 	{
 		Name: "error-of-other-ranks-ignored", Description: "rank 0 commits a step that another rank could not write",
@@ -213,7 +213,7 @@ var FaultMutants = []Mutant{
 			Old: `status.Error != ""`,
 			New: `status.Error != "" && rank == 0`,
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint corrupt if write fails in .*writeData",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint corrupt if write fails in .*writeData",
 	},
 	{
 		Name: "ended-rank-ignored", Description: "Save continues without a rank that has ended",
@@ -222,7 +222,7 @@ var FaultMutants = []Mutant{
 			Old: "return cmp.Or(stageErr, err)",
 			New: "return cmp.Or(stageErr)",
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint lost if a rank is killed",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint lost if a rank is killed",
 	},
 	{
 		Name: "prune-after-failed-commit", Description: "Save prunes the previous step although its commit has failed",
@@ -231,6 +231,6 @@ var FaultMutants = []Mutant{
 			Old: "temporaryPath := ",
 			New: "defer pruneSteps(s.session, directory, steps); temporaryPath := ",
 		}},
-		Workload: "faults-unordered-checkpoint-file-per-rank", Title: "checkpoint corrupt if rename fails in .*commitStep",
+		Workload: "faults-checkpoint-file-per-rank", Title: "checkpoint corrupt if rename fails in .*commitStep",
 	},
 }

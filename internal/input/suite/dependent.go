@@ -34,12 +34,12 @@ func drawFaultSetupStyle(random *rand.Rand) setupStyle {
 	return setupStyle{"pass", formatLayout(1+random.IntN(2), 4096), "stripe_count = 2, stripe_size = 4096", 100}
 }
 
-// newDependentFamily returns count random sequences of calls on related objects. With a racerCount of 1, every third one is
-// spread over two ranks. With 2, it ends in concurrent calls of two ranks.
-func newDependentFamily(name string, count int, newStart func(setupStyle) workloadStart, racerCount int) Family {
-	return Family{Name: name, Count: count, build: func(_ int, random *rand.Rand) Workload {
+// newDependentFamily returns count random sequences of calls on related objects. Each ends in a race of two ranks, or else every
+// third one is spread over two.
+func newDependentFamily(count int, newStart func(setupStyle) workloadStart, hasRace bool) Family {
+	return Family{Count: count, build: func(_ int, random *rand.Rand) Workload {
 		start := newStart(drawFaultSetupStyle(random))
-		if racerCount == 2 {
+		if hasRace {
 			return Workload{Script: start.formatRace(random)}
 		}
 		statements := drawStatements(start.state, 2+random.IntN(4), random)

@@ -3,7 +3,6 @@ package suite
 import (
 	"embed"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -39,32 +38,40 @@ func GetFaultSuite(name string) Suite { return faultSuites[name]() }
 
 func listQuickFaultFamilies() []Family {
 	models := persistence.GetModelNames()
-	return []Family{
-		newFaultFamily("faults", newFaultScriptFamily(false), trace.DefaultModel), // The library's crash states there are among those on unordered.
-		newFaultFamily("faults-unordered", newFaultScriptFamily(true), "unordered"),
+	return append([]Family{
+		newFaultFamily("faults", newFaultScriptFamily(), "unordered"),
 		newFaultFamily("faults-data1", continueAfterErrors(newDataFamily(1), 1), models...),
 		newFaultFamily("faults-names1", continueAfterErrors(newNameFamily(1), 1), models...),
-		sampleFaults(newDependentFamily("data-sequences", 1000, newDataStart, 1), 8, 20, models...),
-		sampleFaults(newDependentFamily("name-sequences", 1000, newNameStart, 1), 8, 20, weakMetadataModels...),
-		sampleFaults(newDependentFamily("data-races", 400, newDataStart, 2), 8, 8, models...),
-		sampleFaults(newDependentFamily("name-races", 400, newNameStart, 2), 8, 8, weakMetadataModels...),
-		sampleFaults(newCheckpointFamily(), 4, 4, weakMetadataModels...),
+		sampleFaults("faults-removal1", newRemovalFamily(1), 6, 12, weakMetadataModels...),
+		sampleFaults("faults-first-names3", newFirstNameFamily(3), 4, 24, models...),
+	}, listSampledFamilies("faults-", 1)...)
+}
+
+// listSampledFamilies returns random workloads with some of their faults. scale multiplies their numbers.
+func listSampledFamilies(prefix string, scale int) []Family {
+	models := persistence.GetModelNames()
+	return []Family{
+		sampleFaults(prefix+"data-sequences", newDependentFamily(1000*scale, newDataStart, false), 8, 20, models...),
+		sampleFaults(prefix+"name-sequences", newDependentFamily(800*scale, newNameStart, false), 8, 16, weakMetadataModels...),
+		sampleFaults(prefix+"data-races", newDependentFamily(400*scale, newDataStart, true), 8, 8, models...),
+		sampleFaults(prefix+"name-races", newDependentFamily(400*scale, newNameStart, true), 8, 6, weakMetadataModels...),
+		sampleFaults(prefix+"checkpoints", newShortCheckpointFamily(scale), 8, 6, weakMetadataModels...),
 	}
 }
 
 func listFurtherFaultFamilies() (families []Family) {
 	models := persistence.GetModelNames()
 	for _, model := range models {
-		for _, family := range []Family{newFaultScriptFamily(true), continueAfterErrors(newDataFamily(1), 1), continueAfterErrors(newNameFamily(1), 1)} {
+		for _, family := range []Family{newFaultScriptFamily(), continueAfterErrors(newDataFamily(1), 1), continueAfterErrors(newNameFamily(1), 1)} {
 			families = append(families, newFaultFamily(fmt.Sprintf("faults-%s-%s", family.Name, model), family, model))
 		}
 	}
-	return append(families,
+	return slices.Concat(families, listSampledFamilies("faults-more-", 50), []Family{
 		newFaultFamily("faults-data2", continueAfterErrors(newDataFamily(2), 1), models...),
 		newFaultFamily("faults-names2", continueAfterErrors(newNameFamily(2), 1), models...),
 		newFaultFamily("faults-data-race11", newDataRaceFamily(1, 1), models...),
 		newFaultFamily("faults-names-race11", newNameRaceFamily(1, 1), models...),
-	)
+	})
 }
 
 // newFaultFamily gives the workloads of family one of models each, in turn. Whole pages keep the crash images few.
@@ -76,9 +83,8 @@ func newFaultFamily(name string, family Family, models ...string) Family {
 	}}
 }
 
-func newFaultScriptFamily(hasCheckpoints bool) Family {
+func newFaultScriptFamily() Family {
 	entries, _ := faultScripts.ReadDir("faults") // The directory is embedded.
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !hasCheckpoints && strings.HasPrefix(entry.Name(), "checkpoint") })
 	return Family{Name: "scripts", Count: len(entries), build: func(index int, _ *rand.Rand) Workload {
 		script, _ := faultScripts.ReadFile("faults/" + entries[index].Name())
 		return Workload{Name: strings.TrimSuffix(entries[index].Name(), ".star"), Script: string(script)}
@@ -111,9 +117,9 @@ func continueAfterErrors(family Family, retryPeriod int) Family {
 	return family
 }
 
-// sampleFaults returns family on models in turn, with sampleSize of the faults of each workload.
-func sampleFaults(family Family, sampleSize, rangeLength int, models ...string) Family {
-	sampled := newFaultFamily("faults-"+family.Name, continueAfterErrors(family, 2), models...)
+// sampleFaults is newFaultFamily with sampleSize of the faults of each workload. The workloads of one range share a sampler.
+func sampleFaults(name string, family Family, sampleSize, rangeLength int, models ...string) Family {
+	sampled := newFaultFamily(name, continueAfterErrors(family, 2), models...)
 	build := sampled.build
 	sampled.RangeLength, sampled.build = rangeLength, func(index int, random *rand.Rand) Workload {
 		workload := build(index, random)

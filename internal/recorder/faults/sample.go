@@ -13,16 +13,19 @@ import (
 type Origin struct {
 	// CallName is that of the client call, or empty.
 	CallName string
-	// Site is zero for a message.
-	Site trace.Site
+	// Site is zero for a message, and LibrarySite unless a library has made the client call.
+	Site, LibrarySite trace.Site
 }
 
 // NewOrigin returns the Origin of site in the call of t with the given index, which may be trace.None.
 func NewOrigin(t *trace.Trace, call int32, site trace.Site) Origin {
-	if call == trace.None {
-		return Origin{Site: site}
+	origin := Origin{Site: site}
+	if call != trace.None {
+		if origin.CallName = t.Calls[call].Name; t.Calls[call].Parent != trace.None {
+			origin.LibrarySite = t.Sites[t.Calls[call].Site]
+		}
 	}
-	return Origin{t.Calls[call].Name, site}
+	return origin
 }
 
 // faultClass is equal for the faults that meet the same code in the same way, also in different workloads.

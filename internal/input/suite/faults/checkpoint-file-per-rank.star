@@ -1,6 +1,8 @@
-# Each Save prunes the previous step, and the job continues after a failed one.
+# The Save prunes the step of an earlier job.
 ranks = 2
 
+def setup(io):
+    io.checkpoint("/steps", 1, io.pattern("earlier job", 100))
+
 def run(io, rank):
-    for step in [1, 2]:
-        io.attempt(io.checkpoint, "/steps", step, io.pattern("%d/%d" % (step, rank), 100), keep = 1)
+    io.attempt(io.checkpoint, "/steps", 2, io.pattern("rank %d" % rank, 100), keep = 1)
