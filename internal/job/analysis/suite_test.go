@@ -54,8 +54,13 @@ func TestSuiteSearchesFaultsOnlyAfterItsOtherWorkloadsPass(t *testing.T) {
 	spec := job.Spec{Options: job.Options{Suite: suite.Quick}}
 	join := *executeSuiteRoot(spec).Join
 	started := testutil.RequireValue(dispatchUnit(t.Context(), spec, join, nil))(t)
-	if expected := suite.GetFaultSuite(suite.Quick).GetWorkloadCount(); len(started.Children) != expected {
-		t.Errorf("the join has %d children, expected %d", len(started.Children), expected)
+	workloadCount := 0
+	for _, child := range started.Children {
+		workloads := testutil.RequireValue(faultKind.DecodeArguments(child))(t).Workloads
+		workloadCount += workloads.End - workloads.Start
+	}
+	if expected := suite.GetFaultSuite(suite.Quick).GetWorkloadCount(); workloadCount != expected {
+		t.Errorf("the children of the join have %d workloads, expected %d", workloadCount, expected)
 	}
 	join.Blobs = append(join.Blobs, spec.Trace)
 	skipped := testutil.RequireValue(dispatchUnit(t.Context(), spec, join, nil))(t)
