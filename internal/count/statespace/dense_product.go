@@ -50,6 +50,10 @@ func (p *product) multiplyLarge(factor *big.Int) {
 }
 
 func (p *product) multiplySmall(factor uint64) {
+	if factor != 0 {
+		shift := uint(bits.TrailingZeros64(factor))
+		factor, p.shift = factor>>shift, p.shift+shift
+	}
 	high, low := bits.Mul64(p.small, factor)
 	if high != 0 {
 		p.multiplyLarge(p.operand.SetUint64(p.small))

@@ -46,25 +46,16 @@ func (p *problem) foldColumns(budget *WorkBudget) *problem {
 	if len(groups) == 0 {
 		return nil
 	}
-	modules, newVertices := slices.Clone(p.modules), make([]int32, len(p.modules))
+	modules, sources := slices.Clone(p.modules), newDisjointSets(len(p.modules))
 	for _, group := range groups {
 		f.foldModules(group[0], len(group), modules)
 		for _, first := range group[1:] {
 			for layer := range f.listLayers(first) {
-				newVertices[layer] = noVertex
+				sources[layer] = noVertex
 			}
 		}
 	}
-	result := new(problem)
-	var predecessors []int32
-	for vertex, m := range modules {
-		if newVertices[vertex] != noVertex {
-			predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(int32(vertex)), newVertices)
-			newVertices[vertex] = result.addVertex(m, p.processes[vertex], predecessors)
-		}
-	}
-	result.copyTerms(p, newVertices)
-	return result
+	return p.replaceModules(modules, sources)
 }
 
 // linkLayers links a to b if b is the only way from a to other modules, and a is the only such module of b.
@@ -200,6 +191,6 @@ func (f *columnFinder) foldModules(first int32, columnCount int, modules []*modu
 		columnStateCount.Add(columnStateCount, m.count).Sub(columnStateCount, one)
 		stateCount := new(big.Int).Exp(columnStateCount, exponent, nil)
 		count := new(big.Int).Sub(stateCount, previous)
-		modules[layer], previous = &module{count: count.Add(count, one), node: m.node, server: m.server}, stateCount
+		modules[layer], previous = m.replaceCount(count.Add(count, one)), stateCount
 	}
 }

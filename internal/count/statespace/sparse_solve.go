@@ -122,8 +122,10 @@ func (f *factorization) countFixed() *big.Int {
 
 // countConnected returns the number of states of a component.
 func (s *solver) countConnected(p *problem) Monomial {
-	if folded := p.foldColumns(s.budget); folded != nil {
-		return s.countOrDefer(folded, nil)
+	for _, fold := range [...]func(*WorkBudget) *problem{p.foldColumns, p.foldPendants} {
+		if folded := fold(s.budget); folded != nil {
+			return s.countOrDefer(folded, nil)
+		}
 	}
 	vertex := s.selectHub(p)
 	if vertex == noVertex && p.moduleCount <= s.maxDenseSize {
