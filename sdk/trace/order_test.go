@@ -12,10 +12,14 @@ import (
 func TestHappensBeforeMatchesTransitiveClosure(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		recorded := tracetest.Generate(random, tracetest.Options{Servers: tracetest.DrawServers(random, 3, []string{trace.DefaultModel}), ClientCount: 3, EventCount: 80})
+		servers := tracetest.DrawServers(random, 3, []string{trace.DefaultModel})
+		recorded := tracetest.Generate(random, tracetest.Options{Servers: servers, ClientCount: 3, EventCount: 80, HasUnindexedClients: seed%2 == 0})
 		order, err := trace.BuildOrder(recorded)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if isPartial := order.GetIndexedCount() < len(recorded.Processes); isPartial != (seed%2 == 0) {
+			t.Fatalf("seed %d: %d of %d processes are indexed", seed, order.GetIndexedCount(), len(recorded.Processes))
 		}
 		events := recorded.Events
 		for a := range events {
@@ -26,6 +30,9 @@ func TestHappensBeforeMatchesTransitiveClosure(t *testing.T) {
 					if isReached[middle] && (source.Process == target.Process || isMessage) {
 						isReached[b] = true
 					}
+				}
+				if process := events[a].Process; process != target.Process && (int32(a) <= order.GetClock(int32(b))[process]) != isReached[b] {
+					t.Fatalf("seed %d: the clock of %d has the wrong element for %d", seed, b, a)
 				}
 				if order.HappensBefore(int32(a), int32(b)) != isReached[b] {
 					t.Fatalf("seed %d: HappensBefore(%d, %d) is not %v", seed, a, b, isReached[b])

@@ -36,12 +36,12 @@ func findCallEnd(t *trace.Trace, event int32) int32 {
 // findSeparator returns an event that follows many nodes of sample and precedes nearly all others, as a barrier or the
 // return of a sync call does, or noNode. sample is ascending. The sectors of one write are not ordered, so none of them would do.
 func findSeparator(graph *persistence.Graph, sample []persistence.Node) persistence.Node {
-	// common has the latest event of each process that precedes all of sample[index:].
-	common := slices.Clone(graph.Order.GetClock(graph.GetEvent(sample[len(sample)-1])))
+	// common has the latest event of each indexed process that precedes all of sample[index:].
+	common := slices.Clone(graph.Order.GetIndexedClock(graph.GetEvent(sample[len(sample)-1])))
 	tested := slices.Repeat([]int32{-1}, len(common))
 	best, bestScore := noNode, 0
 	for index := len(sample) - 1; index > 0; index-- {
-		for process, event := range graph.Order.GetClock(graph.GetEvent(sample[index])) {
+		for process, event := range graph.Order.GetIndexedClock(graph.GetEvent(sample[index])) {
 			common[process] = min(common[process], event)
 			if common[process] < 0 || common[process] == tested[process] {
 				continue

@@ -16,6 +16,8 @@ const (
 type Class struct {
 	graph        *Graph
 	processCount int32
+	// indexedCount is trace.Order.GetIndexedCount. A bound of another process also sets those that it implies for these.
+	indexedCount int32
 	// bounds is indexed by chain. It holds events for the chain of a process, and otherwise nodes.
 	bounds []chainBounds
 	// clock is that of the latest included event, and holds further lower bounds of the processes.
@@ -23,7 +25,7 @@ type Class struct {
 	// is the lower bound of the extra chain latestChain, which puts it on the trail.
 	clock       []int32
 	latestChain int32
-	// limitedProcesses lists the processes that have an upper bound, in the order of the trail.
+	// limitedProcesses lists the indexed processes that have an upper bound, in the order of the trail.
 	limitedProcesses []int32
 	trail            []trailEntry
 }
@@ -39,7 +41,10 @@ type trailEntry struct {
 // NewClass returns the class of all down-closed sets. It takes time linear in the number of chains,
 // so reuse a class with Undo.
 func (g *Graph) NewClass() *Class {
-	class := &Class{graph: g, processCount: int32(len(g.Trace.Processes)), bounds: make([]chainBounds, g.chainCount+1), latestChain: int32(g.chainCount)}
+	class := &Class{
+		graph: g, processCount: int32(len(g.Trace.Processes)), indexedCount: int32(g.Order.GetIndexedCount()),
+		bounds: make([]chainBounds, g.chainCount+1), latestChain: int32(g.chainCount),
+	}
 	for chain := range class.bounds {
 		class.bounds[chain] = chainBounds{none, never}
 	}
@@ -64,12 +69,26 @@ func (c *Class) Contains(node Node) bool { return c.isIn(node, &c.graph.nodes[no
 // Excludes reports whether no set of the class contains node.
 func (c *Class) Excludes(node Node) bool { return c.isOut(node, &c.graph.nodes[node]) }
 
-func (c *Class) hasEvent(process, event int32) bool {
+// hasIndexedEvent reports whether the class contains event, which is never or one of the indexed process.
+func (c *Class) hasIndexedEvent(process, event int32) bool {
 	return event <= c.bounds[process].low || c.clock != nil && event <= c.clock[process]
 }
 
+// hasUnindexedEvent is hasIndexedEvent for another process, which has no persist nodes.
+func (c *Class) hasUnindexedEvent(process, event int32) bool {
+	for indexed, successor := range c.graph.Order.GetFirstSuccessors(event) {
+		if c.hasIndexedEvent(int32(indexed), successor) {
+			return true
+		}
+	}
+	return event <= c.bounds[process].low
+}
+
 func (c *Class) isIn(node Node, record *nodeRecord) bool {
-	return c.hasEvent(record.process, record.forcingEvent) || record.chain >= c.processCount &&
+	if record.process >= c.indexedCount {
+		return c.hasUnindexedEvent(record.process, record.event)
+	}
+	return c.hasIndexedEvent(record.process, record.forcingEvent) || record.chain >= c.processCount &&
 		(int32(node) <= c.bounds[record.chain].low || int32(record.mainAbove) <= c.bounds[c.processCount+record.process].low)
 }
 
@@ -88,7 +107,7 @@ func (c *Class) isOut(node Node, record *nodeRecord) bool {
 		}
 	}
 	if len(c.limitedProcesses) > 0 {
-		clock := c.graph.Order.GetClock(record.event)
+		clock := c.graph.Order.GetIndexedClock(record.event)
 		for _, process := range c.limitedProcesses {
 			if clock[process] >= c.bounds[process].high {
 				return true
@@ -105,7 +124,7 @@ func (c *Class) Include(node Node) bool {
 		return value == In
 	}
 	record := &c.graph.nodes[node]
-	if !c.hasEvent(record.process, record.event) {
+	if record.chain < c.processCount || !c.hasIndexedEvent(record.process, record.event) {
 		c.includeEvent(node, record)
 	}
 	if record.chain >= c.processCount {
@@ -125,10 +144,11 @@ func (c *Class) Exclude(node Node) bool {
 		return value == Out
 	}
 	record := &c.graph.nodes[node]
-	if record.forcingEvent != never && c.bounds[record.process].high == never {
-		c.limitedProcesses = append(c.limitedProcesses, record.process)
+	if c.limitProcess(record.process, record.forcingEvent); record.process >= c.indexedCount {
+		for indexed, successor := range c.graph.Order.GetFirstSuccessors(record.event) {
+			c.limitProcess(int32(indexed), successor)
+		}
 	}
-	c.lowerHigh(record.process, record.forcingEvent)
 	if record.chain >= c.processCount {
 		c.lowerHigh(record.chain, int32(node))
 		c.lowerHigh(c.processCount+record.process, int32(record.mainAbove))
@@ -136,13 +156,19 @@ func (c *Class) Exclude(node Node) bool {
 	return true
 }
 
+// limitProcess excludes event, which is never or one of process.
+func (c *Class) limitProcess(process, event int32) {
+	if event != never && process < c.indexedCount && c.bounds[process].high == never {
+		c.limitedProcesses = append(c.limitedProcesses, process)
+	}
+	c.lowerHigh(process, event)
+}
+
 func (c *Class) includeEvent(node Node, record *nodeRecord) {
-	clock, latest := c.graph.Order.GetClock(record.event), &c.bounds[c.latestChain]
-	if c.clock != nil {
-		if previous := &c.graph.nodes[latest.low]; previous.process != record.process && previous.event > clock[previous.process] {
-			for process, event := range c.clock {
-				c.raiseLow(int32(process), event)
-			}
+	clock, latest := c.graph.Order.GetIndexedClock(record.event), &c.bounds[c.latestChain]
+	if c.clock != nil && !c.graph.Order.HappensBefore(c.graph.nodes[latest.low].event, record.event) {
+		for process, event := range c.clock {
+			c.raiseLow(int32(process), event)
 		}
 	}
 	c.raiseLow(record.process, record.event)
@@ -172,7 +198,7 @@ func (c *Class) Undo(mark int) {
 	latest := c.bounds[c.latestChain].low
 	for index := len(c.trail) - 1; index >= mark; index-- {
 		entry := c.trail[index]
-		if entry.chain < c.processCount && entry.previous.high == never && c.bounds[entry.chain].high != never {
+		if entry.chain < c.indexedCount && entry.previous.high == never && c.bounds[entry.chain].high != never {
 			c.limitedProcesses = c.limitedProcesses[:len(c.limitedProcesses)-1]
 		}
 		c.bounds[entry.chain] = entry.previous
@@ -181,6 +207,6 @@ func (c *Class) Undo(mark int) {
 	if restored := c.bounds[c.latestChain].low; restored == none {
 		c.clock = nil
 	} else if restored != latest {
-		c.clock = c.graph.Order.GetClock(c.graph.nodes[restored].event)
+		c.clock = c.graph.Order.GetIndexedClock(c.graph.nodes[restored].event)
 	}
 }

@@ -95,9 +95,19 @@ func (s *causeSearch) visitLowerBounds(node Node, record *nodeRecord) {
 		s.visitBound(chain, 0, func(bounds chainBounds) bool { return threshold <= bounds.low })
 	}
 	visit(record.process, record.forcingEvent)
-	s.visitBound(c.latestChain, 0, func(latest chainBounds) bool {
-		return latest.low != none && record.forcingEvent <= c.graph.Order.GetClock(c.graph.nodes[latest.low].event)[record.process]
-	})
+	visitLatest := func(process, event int32) {
+		s.visitBound(c.latestChain, 0, func(latest chainBounds) bool {
+			return latest.low != none && event <= c.graph.Order.GetIndexedClock(c.graph.nodes[latest.low].event)[process]
+		})
+	}
+	if record.process >= c.indexedCount {
+		for indexed, successor := range c.graph.Order.GetFirstSuccessors(record.event) {
+			visit(int32(indexed), successor)
+			visitLatest(int32(indexed), successor)
+		}
+		return
+	}
+	visitLatest(record.process, record.forcingEvent)
 	if record.chain >= c.processCount {
 		visit(record.chain, int32(node))
 		visit(c.processCount+record.process, int32(record.mainAbove))
@@ -118,7 +128,7 @@ func (s *causeSearch) visitUpperBounds(node Node, record *nodeRecord) {
 		}
 	}
 	for _, process := range c.limitedProcesses {
-		visit(process, c.graph.Order.GetClock(record.event)[process])
+		visit(process, c.graph.Order.GetIndexedClock(record.event)[process])
 	}
 }
 

@@ -17,7 +17,8 @@ func TestCauseIsAConstrainedNodeThatDecidesTheNode(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		servers := tracetest.DrawServers(random, 1+int(seed%5), []string{"ext4-ordered", "ext4-journal", "unordered"})
-		graph, err := persistence.Build(tracetest.Generate(random, tracetest.Options{Servers: servers, ClientCount: 2, EventCount: 120}))
+		options := tracetest.Options{Servers: servers, ClientCount: 2, EventCount: 120, HasUnindexedClients: seed%2 == 0}
+		graph, err := persistence.Build(tracetest.Generate(random, options))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -54,7 +54,10 @@ func (g *Graph) Precedes(a, b Node) bool {
 	}
 	source, target := &g.nodes[a], &g.nodes[b]
 	if source.process != target.process {
-		return source.forcingEvent != never && source.forcingEvent <= g.Order.GetClock(target.event)[source.process]
+		if clock := g.Order.GetIndexedClock(target.event); int(source.process) < len(clock) {
+			return source.forcingEvent <= clock[source.process]
+		}
+		return g.Order.HappensBefore(source.event, target.event)
 	}
 	if source.chain == target.chain || source.isImpliedBy(target) {
 		return true

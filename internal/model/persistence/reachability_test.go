@@ -25,6 +25,7 @@ func generateGraph(t *testing.T, seed uint64) (*Graph, *rand.Rand) {
 	return buildGraph(t, tracetest.Generate(random, tracetest.Options{
 		Servers:     tracetest.DrawServers(random, 1+random.IntN(3), GetModelNames()),
 		ClientCount: random.IntN(3), EventCount: 5 + random.IntN(70), HasConcurrentSyncs: seed%2 == 0, HasRangeSyncs: seed%3 == 0,
+		HasUnindexedClients: seed%5 < 2,
 	})), random
 }
 

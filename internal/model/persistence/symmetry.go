@@ -10,7 +10,7 @@ func (g *Graph) IsOrderIsomorphism(old, renamed, fixed []Node) bool {
 	for index, node := range old {
 		// A path to another process leads through the forcing event, and one from there through the clock.
 		before, after := &g.nodes[node], &g.nodes[renamed[index]]
-		if before.forcingEvent != after.forcingEvent || &g.Order.GetClock(before.event)[0] != &g.Order.GetClock(after.event)[0] {
+		if before.forcingEvent != after.forcingEvent || &g.Order.GetIndexedClock(before.event)[0] != &g.Order.GetIndexedClock(after.event)[0] {
 			return false
 		}
 		for earlier := range index {

@@ -60,6 +60,8 @@ type Options struct {
 	HasConcurrentSyncs bool
 	// HasRangeSyncs limits half of the sync calls to a range.
 	HasRangeSyncs bool
+	// HasUnindexedClients gives each message a server at one end, and adds so many idle clients that trace.Order indexes none.
+	HasUnindexedClients bool
 }
 
 // Generate returns a valid trace whose disks start with the directory /d and the files /a and /d/b.
@@ -88,8 +90,12 @@ func Generate(random *rand.Rand, options Options) *trace.Trace {
 	}
 	var inFlight []int32
 	for len(t.Events) < options.EventCount {
-		if options.ClientCount > 0 && random.IntN(5) == 0 {
-			t.Events = append(t.Events, drawMessageEvent(random, t, &inFlight))
+		if options.ClientCount > 0 && (random.IntN(5) == 0 || options.HasUnindexedClients && random.IntN(2) == 0) {
+			event, serverCount := drawMessageEvent(random, t, &inFlight), int32(len(t.Servers))
+			if options.HasUnindexedClients && event.Op == trace.Receive && t.Events[event.Message].Process >= serverCount {
+				event.Process %= serverCount
+			}
+			t.Events = append(t.Events, event)
 			continue
 		}
 		event := DrawCall(random, random.Int32N(int32(len(t.Servers))))
@@ -100,6 +106,9 @@ func Generate(random *rand.Rand, options Options) *trace.Trace {
 			event.Offset, event.Length = drawElement(random, offsets), int64(drawElement(random, lengths))
 		}
 		appendIfValid(&t.Events, event)
+	}
+	for options.HasUnindexedClients && len(t.Processes) < 10*len(t.Servers) {
+		t.Processes = append(t.Processes, fmt.Sprint("idle", len(t.Processes)))
 	}
 	return t
 }
