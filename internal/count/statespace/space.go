@@ -64,6 +64,9 @@ func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewrit
 	return space
 }
 
+// GetModuleCount returns the size of the space after merging.
+func (s *Space) GetModuleCount() int { return s.base.moduleCount }
+
 // GetTermCount returns the number of terms of the first guardCount guards.
 func (s *Space) GetTermCount(guardCount int) int {
 	if guardCount == 0 {

@@ -127,11 +127,14 @@ func (s *solver) countConnected(p *problem) Monomial {
 			return s.countOrDefer(folded, nil)
 		}
 	}
-	vertex := s.selectHub(p)
-	if vertex == noVertex && p.moduleCount <= s.maxDenseSize {
-		return s.countSmall(p)
-	}
-	if vertex == noVertex {
+	vertex, usesFactors := s.selectHub(p), (s.method == SearchFactors || s.method == CompileDiagram) && len(p.roots) > 0
+	switch {
+	case vertex != noVertex:
+	case usesFactors && p.moduleCount <= factorSizeRatio*s.maxDenseSize:
+		return s.countByFactors(p)
+	case p.moduleCount <= s.maxDenseSize:
+		return s.countDense(p)
+	default:
 		vertex = s.selectVertex(p)
 	}
 	s.budget.SubproblemCount++
@@ -142,11 +145,10 @@ func (s *solver) countConnected(p *problem) Monomial {
 	return s.addMonomials(counts)
 }
 
-// countSmall counts a component whose closure fits in a bit matrix.
-func (s *solver) countSmall(p *problem) Monomial {
-	if s.method != SearchFactors && s.method != CompileDiagram || len(p.roots) == 0 {
-		return s.countDense(p)
-	}
+// factorSizeRatio multiplies maxDenseSize for a factor graph, which reads the closure only once.
+const factorSizeRatio = 4
+
+func (s *solver) countByFactors(p *problem) Monomial {
 	if count := p.countFactors(s.method, s.budget); count != nil {
 		return newConstant(count)
 	}

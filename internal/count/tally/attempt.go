@@ -30,7 +30,7 @@ func (l *layout) listUncounted(countedTerms int) []int {
 
 func (u *unitRun) runAttempt(t *tallier, task attemptTask, classesHash digest.Hash) (err error) {
 	var output progress
-	switch {
+	switch u.policy = u.policy.scaleToSpace(t.space); {
 	case task.IsFirst:
 		output.StartedLayout = &t.layout
 		u.startAttempts(t, task, classesHash, &output)

@@ -65,6 +65,15 @@ func (p policy) scaleToBudget(budget int64) policy {
 	return p
 }
 
+// attemptModuleCount is the size of a space above which the work of an attempt is proportional to it.
+const attemptModuleCount = 4096
+
+// scaleToSpace returns the policy of an attempt on space.
+func (p policy) scaleToSpace(space *statespace.Space) policy {
+	p.attemptWork = max(p.attemptWork, p.attemptWork*int64(space.GetModuleCount())/attemptModuleCount)
+	return p
+}
+
 // getFirstAttemptWork returns the work of the most likely method.
 func (p policy) getFirstAttemptWork(method statespace.Method) int64 {
 	switch method {
