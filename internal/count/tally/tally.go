@@ -71,6 +71,10 @@ func (u *unitRun) countInline(graph *persistence.Graph, classes Classes, budget 
 func NewHandler() job.Handler { return unitKind.NewHandler(executeUnit) }
 
 func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, p payload) (job.Result, error) {
+	// The work of a unit is bounded, but a count task calls nothing else that observes ctx.
+	if err := context.Cause(ctx); err != nil {
+		return job.Result{}, err
+	}
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
 	// Earlier units have read the trace and written the other blobs, so a failure to read them is transient.
 	u.loadGraph = func() (*persistence.Graph, error) {
