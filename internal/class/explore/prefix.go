@@ -27,8 +27,8 @@ func NewPrefix(table *guard.Table, program task.Program, options Options, phaseC
 }
 
 // ExploreRest is FindClassesWithin for the other phases. overlay is their first result of GetOverlay,
-// and workLimit their Options.WorkLimit.
-func (p *Prefix) ExploreRest(domain Domain, overlay any, workLimit Work) (Result, error) {
+// and workLimit their Options.WorkLimit. Only the first of them also assumes firstAssumption, so the caller has to restrict the leaves to that.
+func (p *Prefix) ExploreRest(domain Domain, firstAssumption guard.Guard, overlay any, workLimit Work) (Result, error) {
 	x := p.x
 	if x.queryCondition != domain.Window {
 		x.queries, x.queryCondition = queryCache{}, domain.Window
@@ -37,8 +37,17 @@ func (p *Prefix) ExploreRest(domain Domain, overlay any, workLimit Work) (Result
 	for index, tasks := range p.spawned {
 		x.spawned[index] = slices.Clone(tasks)
 	}
-	x.recovered, x.overlay, x.options.WorkLimit = x.table.And(p.recovered, domain.Condition), overlay, workLimit
+	x.recovered, x.overlay, x.options.WorkLimit = x.table.And(p.recovered, domain.Condition, firstAssumption), overlay, workLimit
 	x.result, x.coverage, x.lazyInputs = Result{}, coverageSet{}, nil
 	x.chargedWork -= x.getWork()
-	return x.explorePhases(p.phaseCount, len(x.phases))
+	if result, err := x.explorePhases(p.phaseCount, min(p.phaseCount+1, len(x.phases))); err != nil {
+		return result, err
+	}
+	x.recovered = x.table.And(p.recovered, domain.Condition)
+	for _, leaf := range x.result.Leaves {
+		if leaf.Limit != nil {
+			x.recovered = x.table.And(x.recovered, leaf.Guard.Not())
+		}
+	}
+	return x.explorePhases(p.phaseCount+1, len(x.phases))
 }

@@ -67,6 +67,9 @@ func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error)
 		var model guard.Cube
 		remaining := excludeCauses(table, c.index.callNodes, c.index.tails, suspect.Assertion, c.servers.ListCauses())
 		unrefuted := table.Or(c.refutedCubes...).Not()
+		if suspect.IsSecondCrash {
+			unrefuted = table.And(unrefuted, suspect.Pairs.Passing)
+		}
 		switch answer := remaining.solveUnion(suspect.Guards, table.And(unrefuted, table.Or(openCubes...).Not()), &model); {
 		case answer == guard.Unsatisfiable:
 			return len(openCubes) == 0 || remaining.solveUnion(suspect.Guards, unrefuted, nil) == guard.Unsatisfiable, nil

@@ -126,9 +126,6 @@ func (e *evaluation) evaluateClass() error {
 		(e.LacksGraph || e.hasStrongerContract()) {
 		err = e.evaluateRecording()
 	}
-	for index := range e.Items {
-		e.Items[index].HasFinding = e.Knowledge != nil && len(e.Knowledge.Causes) > 0
-	}
 	return err
 }
 

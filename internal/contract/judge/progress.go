@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
-	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
@@ -36,10 +35,8 @@ type Item struct {
 	Ranks         []int
 	// Cases, unless nil, selects a part of those pairs.
 	Cases *secondcrash.CaseSet
-	// PassingCrashes is the domain of secondcrash.EvaluateContract.
-	PassingCrashes guard.Exported
-	// HasFinding means that a first crash is known to fail on real servers.
-	HasFinding bool
+	// PassingCrashes encodes the domain of secondcrash.EvaluateContract. Each unit decodes all items, and needs few domains.
+	PassingCrashes []byte
 	// FailingAssertions, unless nil, are those that an earlier item has found for Ranks. This one confirms them.
 	FailingAssertions []confirm.Assertion
 	// ExpectedWork is 0 for an item that should cost as much as the earlier ones.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
@@ -31,22 +32,24 @@ func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.
 	for _, suspect := range suspects {
 		failing = append(failing, suspect.Guards...)
 	}
-	item.PassingCrashes = table.Export([]guard.Guard{table.Or(failing...).Not()})
+	item.PassingCrashes = codec.MustMarshal(table.Export([]guard.Guard{table.Or(failing...).Not()}))
 	for _, item.Ranks = range groups {
 		e.Items = append(e.Items, item)
 	}
 }
 
 func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
-	options.WorkLimit = secondcrash.GetWorkLimit(options.RunBudget, e.item.HasFinding)
-	// The cases of a failing job stay together, because each part would confirm its own failures.
-	if e.item.Latent != nil || e.item.FailingAssertions != nil || e.item.HasFinding {
+	var passing guard.Exported
+	if err := codec.Unmarshal(e.item.PassingCrashes, &passing); err != nil {
+		return err
+	}
+	if e.item.Latent != nil || e.item.FailingAssertions != nil {
 		options.WorkBudget = 0
 	}
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
-	}, e.item.PassingCrashes, e.item.Cases, options)
+	}, passing, e.item.Cases, options)
 	switch {
 	case err != nil:
 		e.addLimit(task.LimitError{Reason: err.Error()})

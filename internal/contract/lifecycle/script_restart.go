@@ -183,7 +183,6 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	if s.hasUnexploredCrash {
 		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/unexploredBudgetDivisor)
 	}
-	options.WorkLimit = secondcrash.GetWorkLimit(options.RunBudget, s.passing != guard.True)
 	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
 		return
 	}

@@ -82,17 +82,15 @@ func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
 	return guards
 }
 
-// findPair returns the smallest pair of a cube that implies condition and one of guards. It decides one guard at a time,
-// because each conflict in their union would propagate through the clauses of all.
-func (e *Evaluation) findPair(guards []guard.Guard, condition guard.Guard) (pair persistence.Set, result guard.Answer) {
-	var cube guard.Cube
-	solver := e.Table.NewSolver()
+// findPair is solvePassing for condition and one of guards. It decides one guard at a time, because each conflict in
+// their union would propagate through the clauses of all.
+func (e *Evaluation) findPair(guards []guard.Guard, condition guard.Guard) (_ persistence.Set, result guard.Answer) {
 	for _, failing := range guards {
 		e.Table.ForgetClauses()
-		switch answer := solver.Solve(e.Table.And(failing, condition), e.solverBudget, &cube); answer {
-		case guard.Satisfiable:
-			return e.closeCube(cube), answer
-		case guard.Unknown: // The searches that exceed their budget then take two budgets in all.
+		pair, answer := e.solvePassing(e.Table.And(failing, condition), e.solverBudget)
+		if answer == guard.Satisfiable {
+			return pair, answer
+		} else if answer == guard.Unknown { // The searches that exceed their budget then take two budgets in all.
 			e.solverBudget, result = e.solverBudget/2, answer
 		}
 	}
@@ -199,7 +197,7 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 	candidate := Candidate{Pair: pair, FirstCrash: e.getFirstCrash(pair)}
 	for _, leaf := range e.Leaves {
 		if leaf.Failure != nil && GetSource(leaf.Failure) == source && e.Table.Evaluate(leaf.Guard, pair) {
-			candidate.Failure, candidate.FirstCrashes = *leaf.Failure, e.Table.Export([]guard.Guard{e.fixSecondCrash(pair)(leaf.Guard)})
+			candidate.Failure, candidate.FirstCrashes = *leaf.Failure, e.Table.Export([]guard.Guard{e.Table.And(e.Passing, e.fixSecondCrash(pair)(leaf.Guard))})
 			break
 		}
 	}

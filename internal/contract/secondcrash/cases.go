@@ -19,21 +19,19 @@ type CaseSet struct {
 	WorkLimit explore.Work
 }
 
-// exploreCases is exploreScope for each case of s. If the middle one predicts much work, it defers the others.
+// exploreCases is exploreScope for each case of s. If the middle one predicts much work, it defers them all.
 func (e *Evaluation) exploreCases(s scope, cases []task.Condition) (used variableCounts, err error) {
 	if e.workBudget > 0 {
 		cases = slices.Concat(cases[len(cases)/2:], cases[:len(cases)/2])
 	}
-	startWork := e.Work
+	earlier, earlierCrash := e.Result, *e.crash
 	for index, current := range cases {
-		if index == 1 && e.deferCases(s.ranks, cases[1:], e.Work-startWork) {
-			break
+		if index == 1 && e.deferCases(s.ranks, cases, e.Work-earlier.Work) {
+			e.Leaves, *e.crash = earlier.Leaves, earlierCrash
+			return s.reserved, nil
 		}
-		selected := guard.Guard(current)
-		needed, err := e.exploreScope(scope{
-			ranks: s.ranks, condition: e.Table.And(s.condition, selected), assumption: e.Table.And(s.assumption, selected),
-			isCase: true, window: e.Table.BuildWindow(selected), reserved: s.reserved,
-		})
+		s.selection, s.isCase = guard.Guard(current), true
+		needed, err := e.exploreScope(s)
 		used = variableCounts{max(used.steps, needed.steps), max(used.losses, needed.losses)}
 		if err != nil || e.HasDependentRanks || used.exceedsCounts(e.crash.variableCounts) {
 			return used, err

@@ -30,7 +30,9 @@ type Evaluation struct {
 	Table *guard.Table
 	// Graph is the contract graph of Table, or nil for an execution.
 	Graph *graph.Graph
-	// Result.Leaves omits the first crashes that fail alone, and the classes that are known to be empty.
+	// Passing is the first crashes that do not fail alone.
+	Passing guard.Guard
+	// Result.Leaves have a meaning only within Passing, and omit the classes that are known to be empty there.
 	explore.Result
 	// HasDependentRanks voids the evaluations of all groups of ranks. One for all ranks has to replace them.
 	HasDependentRanks bool
@@ -43,6 +45,7 @@ type Evaluation struct {
 	recovery              *explore.Prefix
 	runBudget             int64
 	workBudget, workLimit explore.Work
+	solver                *guard.Solver
 	solverBudget          int
 	// exploredStepCount is the solver steps of Table that Work includes.
 	exploredStepCount int64
@@ -70,8 +73,8 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 // EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
 // it may change, and buildPhases for the phases that read it.
 // It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
-// cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget,
-// WorkLimit and Ranks apply.
+// cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget and
+// Ranks apply.
 func EvaluateContract(
 	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase,
 	domain guard.Exported, cases *CaseSet, options explore.Options,
@@ -109,7 +112,7 @@ func EvaluateExecution(
 }
 
 // exploreRecovery runs the recovery of program and the phases whose writes restart reads. The phases of restart and check remain.
-func (e *Evaluation) exploreRecovery(program task.Program, domain guard.Guard) (err error) {
+func (e *Evaluation) exploreRecovery(program task.Program) (err error) {
 	restart := slices.IndexFunc(program.Oracle, func(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites })
 	var writing, application []task.Phase
 	for index, phase := range program.Oracle {
@@ -122,7 +125,7 @@ func (e *Evaluation) exploreRecovery(program task.Program, domain guard.Guard) (
 	program.Oracle = slices.Concat(writing, application)
 	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
 	e.recovery, err = explore.NewPrefix(e.Table, program, options, len(program.Recovery)+len(writing))
-	e.addResult(e.recovery.Result, domain)
+	e.addResult(e.recovery.Result, guard.True)
 	e.Work, e.RunCount = e.Work+e.recovery.Work, e.recovery.RunCount
 	return err
 }
@@ -151,21 +154,20 @@ func evaluatePairs(
 		if err != nil {
 			return nil, err
 		}
-		e := &Evaluation{Table: table, crash: &crash{history: h, variables: added, table: table}}
-		e.workBudget = options.WorkBudget
+		e := &Evaluation{Table: table, Passing: table.And(roots...), crash: &crash{history: h, variables: added, table: table}}
+		e.workBudget, e.solver = options.WorkBudget, table.NewSolver()
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
-		e.workLimit, e.solverBudget = cmp.Or(options.WorkLimit, GetWorkLimit(e.runBudget, false)), int(min(e.runBudget, 1<<30))*solverStepsPerRun
-		whole := e.newScope(append([]int(nil), options.Ranks...), table.And(roots...), variableCounts{})
-		if err := e.exploreRecovery(program, whole.condition); err != nil {
+		e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
+		if err := e.exploreRecovery(program); err != nil {
 			return nil, err
 		}
-		used, err := e.exploreCaseSet(whole, cases)
+		used, err := e.exploreCaseSet(e.newScope(append([]int(nil), options.Ranks...), variableCounts{}), cases)
 		if err != nil {
 			return nil, err
 		}
 		if e.HasDependentRanks || !used.exceedsCounts(counts) {
 			e.exploredStepCount = table.GetSolverStepCount()
-			e.decideLeaves(whole.condition)
+			e.decideLeaves()
 			return e, nil
 		}
 		counts, earlierWork = variableCounts{max(counts.steps, 2*used.steps), max(counts.losses, 2*used.losses)}, e.Work
@@ -180,41 +182,50 @@ func (e *Evaluation) MeasureWork() explore.Work {
 // solverBudgetReason is the task.LimitError.Reason of a failure that the solver has neither found nor excluded.
 const solverBudgetReason = "a failure was neither found nor excluded (run budget)"
 
-// decideLeaves removes the leaves that no passing first crash of domain reaches, and turns undecided failures into limits.
-func (e *Evaluation) decideLeaves(domain guard.Guard) {
-	leaves, solver := e.Leaves, e.Table.NewSolver()
+// decideLeaves completes Passing, removes the leaves outside it, and turns undecided failures into limits.
+func (e *Evaluation) decideLeaves() {
+	leaves := e.Leaves
 	if e.Leaves = nil; e.HasDependentRanks {
 		return
 	}
+	// A second crash before the first call of restart leaves the files of the first.
+	omitSecondCrash, budget := e.fixSecondCrash(e.Table.GetGraph().NewSet()), e.solverBudget
+	var pairs []persistence.Set
+	var answers []guard.Answer
 	var rejected []guard.Guard
-	isUndecided := false
 	for _, leaf := range leaves {
-		budget := e.solverBudget
-		if isUndecided { // The evaluation cannot pass any more, so it only looks for easy failures.
-			budget /= 64
+		pair, answer := e.solvePassing(leaf.Guard, budget)
+		if answer == guard.Unknown || answer == guard.Satisfiable && leaf.Limit != nil {
+			budget = e.solverBudget / 64 // The evaluation cannot pass any more, so it only looks for easy failures.
+		} else if answer == guard.Satisfiable {
+			rejected = append(rejected, omitSecondCrash(leaf.Guard))
 		}
-		answer := solver.Solve(leaf.Guard, budget, nil)
-		if answer == guard.Unknown && leaf.Failure != nil {
+		pairs, answers = append(pairs, pair), append(answers, answer)
+	}
+	e.Passing = e.Table.And(e.Passing, e.Table.Or(rejected...).Not())
+	for index, leaf := range leaves {
+		if answers[index] == guard.Unknown && leaf.Failure != nil {
 			leaf.Failure, leaf.Limit = nil, &task.LimitError{Reason: solverBudgetReason, Source: GetSource(leaf.Failure)}
+		} else if answers[index] == guard.Satisfiable && !e.Table.Evaluate(e.Passing, pairs[index]) {
+			_, answers[index] = e.solvePassing(leaf.Guard, e.solverBudget)
 		}
-		if isUndecided = isUndecided || answer != guard.Unsatisfiable && leaf.Limit != nil; answer != guard.Unsatisfiable {
+		if answers[index] != guard.Unsatisfiable {
 			e.Leaves = append(e.Leaves, leaf)
 		}
-		if answer == guard.Satisfiable && leaf.Failure != nil {
-			rejected = append(rejected, leaf.Guard)
-		}
 	}
-	// A second crash before the first call of restart leaves the files of the first.
-	passing := e.Table.And(domain, e.fixSecondCrash(e.Table.GetGraph().NewSet())(e.Table.Or(rejected...)).Not())
-	if passing == guard.True {
-		return
+}
+
+// solvePassing returns the smallest pair of a cube that implies f, within Passing. Most searches need not visit that.
+func (e *Evaluation) solvePassing(f guard.Guard, budget int) (persistence.Set, guard.Answer) {
+	var cube guard.Cube
+	answer := e.solver.Solve(f, budget, &cube)
+	if answer == guard.Satisfiable && !e.Table.Evaluate(e.Passing, e.closeCube(cube)) {
+		answer = e.solver.Solve(e.Table.And(f, e.Passing), budget, &cube)
 	}
-	for index := range e.Leaves {
-		e.Leaves[index].Guard = e.Table.And(e.Leaves[index].Guard, passing)
+	if answer != guard.Satisfiable {
+		return nil, answer
 	}
-	e.Leaves = slices.DeleteFunc(e.Leaves, func(leaf explore.Leaf) bool {
-		return (leaf.Failure != nil || leaf.Limit.Reason != solverBudgetReason) && solver.Solve(leaf.Guard, e.solverBudget, nil) == guard.Unsatisfiable
-	})
+	return e.closeCube(cube), answer
 }
 
 // fixSecondCrash returns a function that gives the variables of a formula the values that they have in pair.

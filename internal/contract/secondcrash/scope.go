@@ -1,7 +1,6 @@
 package secondcrash
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -16,40 +15,27 @@ import (
 const (
 	// workPerRun is the work that each run of the budget grants to all explorations together: by default about 100 s.
 	workPerRun = 3_000_000
-	// failingWorkDivisor reduces that for a job that has a finding, whose pairs can only add other causes.
-	failingWorkDivisor = 4
 	// caseBudgetReason is the task.LimitError.Reason of the scopes beyond the limit.
 	caseBudgetReason = "restart has too many cases (run budget)"
 )
 
-// GetWorkLimit returns the explore.Options.WorkLimit of an evaluation with runBudget.
-func GetWorkLimit(runBudget int64, hasFinding bool) explore.Work {
-	limit := workPerRun * min(cmp.Or(runBudget, explore.DefaultRunBudget), 1<<32)
-	if hasFinding {
-		return limit / failingWorkDivisor
-	}
-	return limit
-}
-
 // scope is the pairs of crashes of one exploration.
 type scope struct {
-	// ranks is nil for all ranks, and condition selects the first crashes.
-	ranks     []int
-	condition guard.Guard
-	// assumption is a part of condition, under which the exploration runs.
+	// ranks is nil for all ranks.
+	ranks []int
+	// assumption is the conjuncts of Evaluation.Passing that concern ranks. Restart runs under it, so that it skips the
+	// damage that fails alone. The check does not: it has run on that damage before, and each search would satisfy all conjuncts.
 	assumption guard.Guard
-	// isCase means that condition comes from crash.cases.
-	isCase bool
-	// window is explore.Domain.Window.
-	window guard.Guard
+	// selection is True, or an element of crash.cases.
+	selection guard.Guard
+	isCase    bool
 	// reserved are the variables of the ranks that have restarted earlier.
 	reserved variableCounts
 }
 
-// newScope assumes only the conjuncts of condition that concern ranks. Each search would otherwise satisfy those of all other ranks too.
-func (e *Evaluation) newScope(ranks []int, condition guard.Guard, reserved variableCounts) scope {
-	s := scope{ranks: ranks, condition: condition, assumption: condition, reserved: reserved}
-	if conjuncts, isNegated := e.Table.GetOperands(condition); ranks != nil && !isNegated && len(conjuncts) > 1 {
+func (e *Evaluation) newScope(ranks []int, reserved variableCounts) scope {
+	s := scope{ranks: ranks, assumption: e.Passing, reserved: reserved}
+	if conjuncts, isNegated := e.Table.GetOperands(e.Passing); ranks != nil && !isNegated && len(conjuncts) > 1 {
 		g := e.Table.GetGraph()
 		s.assumption = e.Table.And(slices.DeleteFunc(slices.Clone(conjuncts), func(conjunct guard.Guard) bool {
 			concernsRanks := false
@@ -66,13 +52,13 @@ func (e *Evaluation) newScope(ranks []int, condition guard.Guard, reserved varia
 // exploreScope adds the leaves of s to e. It returns the number of variables that s and the earlier ranks need. If
 // that exceeds those that exist, the leaves are void.
 func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
-	skipped := explore.Leaf{Guard: s.condition, Limit: &task.LimitError{Reason: caseBudgetReason, Source: script.RestartName}}
+	skipped := explore.Leaf{Guard: s.selection, Limit: &task.LimitError{Reason: caseBudgetReason, Source: script.RestartName}}
 	if e.Work >= e.workLimit {
 		e.Leaves = append(e.Leaves, skipped)
 		return s.reserved, nil
 	}
 	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
-	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.assumption, Window: s.window}, c, e.workLimit-e.Work)
+	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.selection, Window: e.Table.BuildWindow(s.selection)}, s.assumption, c, e.workLimit-e.Work)
 	if errors.Is(err, explore.ErrWorkLimit) {
 		result.Leaves, err = append(result.Leaves, skipped), nil
 	}
@@ -82,7 +68,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	switch {
 	case c.needsSingleRanks:
 		for index := 0; index < len(s.ranks) && mayContinue(); index++ {
-			used, err = e.exploreScope(e.newScope(s.ranks[index:index+1], s.condition, used))
+			used, err = e.exploreScope(e.newScope(s.ranks[index:index+1], used))
 		}
 	case c.cases != nil:
 		if mayContinue() {
@@ -90,11 +76,9 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		}
 	default:
 		for _, change := range c.changes {
-			if s.isCase {
-				change.Selector = task.Condition(e.Table.And(s.condition, guard.Guard(change.Selector)))
-			}
+			change.Selector = task.Condition(e.Table.And(s.selection, guard.Guard(change.Selector)))
 		}
-		e.addResult(result, s.condition)
+		e.addResult(result, s.assumption)
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
 		if c.placed != nil {
 			e.crash.placed = c.placed
