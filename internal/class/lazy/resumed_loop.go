@@ -48,14 +48,22 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 	return e.newList(entries)
 }
 
-// mergeEqualOffsets returns offset with a constant for each number that has one value in the flow. The offset of a
-// resumed loop has a case per first step, and all are equal.
+// mergeEqualOffsets returns offset with constants in place of some numbers. The offset of a resumed loop has a case per first
+// step, each a shifted copy of one number, and few distinct values. A loop then writes once per value, not once per case.
 func (e *evaluator) mergeEqualOffsets(offset value) value {
 	if _, isChoice := offset.(*choice); !isChoice {
 		return offset
 	}
+	copyCounts := map[*orderEncoding]int{}
+	for _, current := range listCases(offset) {
+		if n, isNumber := current.value.(*number); isNumber {
+			copyCounts[n.source]++
+		}
+	}
 	return e.forkOnChoice(offset, func(selected value) value {
-		if n, isNumber := selected.(*number); isNumber {
+		if n, isNumber := selected.(*number); isNumber && copyCounts[n.source] > 1 {
+			return e.forkOnArgument(selected, func(constant value) value { return constant })
+		} else if isNumber {
 			if narrowed := e.narrowNumber(*n); narrowed.isConstant() {
 				return narrowed.toValue()
 			}
