@@ -115,7 +115,9 @@ func (d Definition) newCheapSelector(first *Trace) recorder.Selector {
 	if measureSize(first) >= deferredSize {
 		return d.newDeferringSelector(first)
 	}
-	return d.newSelector(first, explore.DefaultWorkBudget)
+	selector := d.newSelector(first, explore.DefaultWorkBudget)
+	selector.ClassWorkLimit = explore.DefaultWorkBudget / 2
+	return selector
 }
 
 // decodeSelection returns the progress and the outcomes of request. progress is nil at the start of the loop.

@@ -23,7 +23,12 @@ const (
 	confirmationWorkPerRun, confirmationFactor = 120_000, 16
 	// A part of an exploration records its class again, and so gets partFactor times that work.
 	partFactor = 5
+	// A confirmation with its explanations takes about typicalConfirmationFactor times the work of its class.
+	typicalConfirmationFactor = 8
 )
+
+// errCostlyClass ends an evaluation at Selector.ClassWorkLimit.
+var errCostlyClass = errors.New("the first crashes of a class exceed the work limit")
 
 // MeasureRecording returns the work of recording an execution.
 func MeasureRecording(recorded *trace.Trace) explore.Work {
@@ -101,8 +106,15 @@ func (e *evaluation) evaluateClass() error {
 		return err
 	}
 	phases, isComplete := e.buildPhases(g)
+	// With a restart, a deferred job has other executions: its first one is explored without the pairs of crashes.
+	mayDefer := e.selector.ClassWorkLimit > 0 && !slices.ContainsFunc(phases, isRestart)
+	if mayDefer {
+		options.WorkLimit = e.selector.ClassWorkLimit
+	}
 	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
-	if errors.Is(err, explore.ErrWorkLimit) {
+	if errors.Is(err, explore.ErrWorkLimit) && mayDefer {
+		return errCostlyClass
+	} else if errors.Is(err, explore.ErrWorkLimit) {
 		result.Leaves = append(result.Leaves, explore.Leaf{Guard: guard.True, Limit: &task.LimitError{Reason: err.Error()}})
 	} else if err != nil {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.
@@ -120,6 +132,9 @@ func (e *evaluation) evaluateClass() error {
 	suspects := e.addResult(g, result)
 	if !e.item.HasPairItems && e.item.Part == nil && slices.ContainsFunc(phases, isRestart) {
 		e.addSecondCrashItems(g.Table, suspects)
+	}
+	if mayDefer && len(suspects) > 0 && e.EvaluationWork > options.WorkLimit/typicalConfirmationFactor {
+		return errCostlyClass
 	}
 	e.LacksGraph = e.LacksGraph || !isComplete
 	if err = e.resolveSuspects(g, suspects); err == nil && e.item.Part == nil &&
