@@ -124,7 +124,7 @@ func (o *Order) addSuccessors() {
 func (o *Order) HappensBefore(a, b int32) bool {
 	process, record := o.events[a].process, &o.events[b]
 	switch {
-	case process == record.process:
+	case process == record.process || a > b:
 		return a <= b
 	case int(process) < o.indexedCount:
 		return a <= o.clocks[record.clockOffset+process]
@@ -138,8 +138,36 @@ func (o *Order) HappensBefore(a, b int32) bool {
 	return false
 }
 
+// KeepEarliest reduces events, in place, to the ascending list of those that follow no other one.
+func (o *Order) KeepEarliest(events []int32) []int32 {
+	if len(events) < 2 {
+		return events
+	}
+	// followers has the first event of each process that is known to be or follow a kept one.
+	followers := slices.Repeat([]int32{math.MaxInt32}, len(o.byProcess))
+	slices.Sort(events)
+	return slices.DeleteFunc(events, func(event int32) bool {
+		process := o.events[event].process
+		if followers[process] <= event {
+			return true
+		}
+		for indexed, last := range o.GetIndexedClock(event) {
+			if followers[indexed] <= last {
+				return true
+			}
+		}
+		if followers[process] = event; int(process) >= o.indexedCount {
+			for indexed, successor := range o.GetFirstSuccessors(event) {
+				followers[indexed] = min(followers[indexed], successor)
+			}
+		}
+		return false
+	})
+}
+
 // GetClock returns, for each other process, its last event that happens before event, or None.
-// The element of event's own process is at most event. The caller must not modify the result.
+// The element of event's own process is at most event. The caller must not modify the result. Each process that is not
+// indexed takes a binary search.
 func (o *Order) GetClock(event int32) []int32 {
 	clock := o.GetIndexedClock(event)
 	for _, events := range o.byProcess[o.indexedCount:] {

@@ -2,6 +2,7 @@ package trace_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +21,16 @@ func TestHappensBeforeMatchesTransitiveClosure(t *testing.T) {
 		}
 		if isPartial := order.GetIndexedCount() < len(recorded.Processes); isPartial != (seed%2 == 0) {
 			t.Fatalf("seed %d: %d of %d processes are indexed", seed, order.GetIndexedCount(), len(recorded.Processes))
+		}
+		var drawn []int32
+		for range random.IntN(12) {
+			drawn = append(drawn, random.Int32N(80))
+		}
+		expected := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(drawn))), func(event int32) bool {
+			return slices.ContainsFunc(drawn, func(other int32) bool { return other != event && order.HappensBefore(other, event) })
+		})
+		if earliest := order.KeepEarliest(drawn); !slices.Equal(earliest, expected) {
+			t.Fatalf("seed %d: the earliest events are %v, expected %v", seed, earliest, expected)
 		}
 		events := recorded.Events
 		for a := range events {

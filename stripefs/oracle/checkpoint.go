@@ -282,7 +282,7 @@ func (j judge) checkEncodedExtent(extent checkpoint.Extent, step *savedStep) err
 			changed.addEvent(current.call.Begin)
 		}
 	}
-	changed.events = j.keepEarliest(changed.events)
+	changed.events = j.order.KeepEarliest(changed.events)
 	if isChanged, err := j.isMet(&changed); !isChanged || err != nil {
 		return err
 	}

@@ -183,8 +183,8 @@ func (h *history) indexSteps(directory *checkpointDirectory) {
 		if !step.isPending {
 			step.durable = step.returned
 		}
-		step.started.events, step.durable.events = h.keepEarliest(step.started.events), h.keepEarliest(slices.Clone(step.durable.events))
-		step.abandoned.events = h.keepEarliest(step.abandoned.events)
+		step.started.events, step.durable.events = h.order.KeepEarliest(step.started.events), h.order.KeepEarliest(slices.Clone(step.durable.events))
+		step.abandoned.events = h.order.KeepEarliest(step.abandoned.events)
 		step.superseded = directory.anyDurable
 		directory.anyDurable = h.uniteConditions(step.durable, step.superseded)
 	}

@@ -1,10 +1,6 @@
 package oracle
 
-import (
-	"slices"
-
-	"lakemoor.example/crashcut/sdk/trace"
-)
+import "slices"
 
 // condition is a monotone predicate over crashes: the disjunction of its fields.
 type condition struct {
@@ -32,7 +28,7 @@ func (h *history) uniteConditions(conditions ...condition) condition {
 		}
 		union.events = append(union.events, term.events...)
 	}
-	union.events = h.keepEarliest(union.events)
+	union.events = h.order.KeepEarliest(union.events)
 	for _, term := range conditions {
 		for _, pair := range term.pairs {
 			if !h.impliesEvents(pair[0], union.events) && !h.impliesEvents(pair[1], union.events) {
@@ -66,38 +62,4 @@ func (h *history) impliesEvents(premise, conclusion []int32) bool {
 
 func (h *history) followsAny(event int32, others []int32) bool {
 	return slices.ContainsFunc(others, func(other int32) bool { return h.order.HappensBefore(other, event) })
-}
-
-// keepEarliest reduces events, in place, to those that follow no other one.
-func (h *history) keepEarliest(events []int32) []int32 {
-	events = h.keepFirstPerProcess(events)
-	earliest := events[:0]
-	for _, event := range events {
-		if !h.followsAny(event, earliest) {
-			earliest = append(earliest, event)
-		}
-	}
-	return earliest
-}
-
-// keepFirstPerProcess reduces events, in place, to the first of each process, in trace order.
-func (h *history) keepFirstPerProcess(events []int32) []int32 {
-	if len(events) < 2 {
-		return events
-	}
-	firstEvents := slices.Repeat([]int32{trace.None}, len(h.trace.Processes))
-	for _, event := range events {
-		first := &firstEvents[h.trace.Events[event].Process]
-		if *first == trace.None || event < *first {
-			*first = event
-		}
-	}
-	events = events[:0]
-	for _, event := range firstEvents {
-		if event != trace.None {
-			events = append(events, event)
-		}
-	}
-	slices.Sort(events)
-	return events
 }

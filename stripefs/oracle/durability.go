@@ -29,7 +29,7 @@ func (h *history) findCommits(call *trace.Call, syncs callsByRank) []int32 {
 			events = append(events, calls[index].End)
 		}
 	}
-	return h.keepEarliest(events)
+	return h.order.KeepEarliest(events)
 }
 
 // isSkippedBySyncs reports whether u is never durable, although a later update of its rank may be.

@@ -67,7 +67,7 @@ func (h *history) findRemovals(placement *update) condition {
 	if isAlwaysMet {
 		return condition{isAlwaysMet: true}
 	}
-	return condition{events: h.keepEarliest(events)}
+	return condition{events: h.order.KeepEarliest(events)}
 }
 
 // findNameSuperseders returns the condition that entry.updates[index] is superseded: the entry has

@@ -69,7 +69,7 @@ func (j judge) isInWindow(updates []*update) (bool, error) {
 	for _, current := range updates[min(len(updates), windowUpdateCount):] {
 		later.addEvent(current.call.Begin)
 	}
-	later.events = j.keepEarliest(later.events)
+	later.events = j.order.KeepEarliest(later.events)
 	hasLaterUpdate, err := j.isMet(&later)
 	return !hasLaterUpdate, err
 }

@@ -174,7 +174,7 @@ func (j judge) isAtProbe(file *object, probe readProbe) (bool, error) {
 	for _, current := range listFirstPerRank(slices.All(updates[probe.updateCount:]), file.content.rankCount) {
 		later.addEvent(current.call.Begin)
 	}
-	later.events = h.keepEarliest(later.events)
+	later.events = h.order.KeepEarliest(later.events)
 	if hasBegun, err := j.isMet(&later); hasBegun || err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -96,28 +97,20 @@ func (s *search) selectEvents() (events []int32) {
 
 // buildCrash returns the smallest cut with the required nodes. It loses only what the excluded nodes take with them.
 func buildCrash(graph *persistence.Graph, required, excluded []persistence.Node) persistence.Set {
-	crash, lost := graph.NewSet(), graph.NewSet()
-	for _, node := range required {
-		crash.Add(node)
-	}
-	graph.CloseDownward(crash)
+	crash, lost, firstLost := graph.NewSet(), graph.NewSet(), slices.Min(append(slices.Clip(excluded), math.MaxInt32))
 	for _, node := range excluded {
 		lost.Add(node)
 	}
 	// Nodes are in topological order, so one pass over the cut closes lost upward.
-	for eventNode := range slices.Clone(crash).GetNodes() {
-		if graph.IsPersist(eventNode) {
-			continue
-		}
-		_, end := graph.GetPersistNodes(graph.GetEvent(eventNode))
-		for node := eventNode; node < end; node++ {
-			if crash.Add(node); slices.ContainsFunc(graph.GetPredecessors(node), lost.Contains) {
+	for event := range graph.FindCut(required).GetNodes() {
+		_, end := graph.GetPersistNodes(event)
+		for node := graph.GetEventNode(event); node < end; node++ {
+			if crash.Add(node); node > firstLost && slices.ContainsFunc(graph.GetPredecessors(node), lost.Contains) {
 				lost.Add(node)
 			}
 		}
 	}
 	crash.Subtract(lost)
-	graph.CloseDownward(crash)
 	return crash
 }
 

@@ -49,7 +49,11 @@ func TestPrecedesMatchesTransitiveClosure(t *testing.T) {
 		g, _ := generateGraph(t, seed)
 		ancestors, chains := computeAncestors(g, g.GetPredecessors), map[int32][]Node{}
 		for b := range Node(len(ancestors)) {
+			cut := g.FindCut([]Node{b})
 			for a := range Node(len(ancestors)) {
+				if !g.IsPersist(a) && cut.Contains(g.GetEvent(a)) != ancestors[b].Contains(a) {
+					t.Fatalf("seed %d: the cut of node %d has the wrong value for node %d", seed, b, a)
+				}
 				if g.Precedes(a, b) != ancestors[b].Contains(a) {
 					t.Fatalf("seed %d: Precedes(%d, %d) is %v", seed, a, b, g.Precedes(a, b))
 				}

@@ -32,6 +32,26 @@ func (g *Graph) CloseDownward(set Set) {
 	}
 }
 
+// FindCut returns the events that are or precede one of nodes. Unlike CloseDownward, it visits no persist node.
+func (g *Graph) FindCut(nodes []Node) bitset.Set[int32] {
+	cut, last := bitset.NewSet[int32](len(g.Trace.Events)), int32(none)
+	for _, node := range nodes {
+		cut.Add(g.GetEvent(node))
+		last = max(last, g.GetEvent(node))
+	}
+	for event := last; event >= 0; event-- {
+		if !cut.Contains(event) {
+			continue
+		}
+		for _, source := range [...]int32{g.Order.GetPrevious(event), g.Order.GetSend(event)} {
+			if source != none {
+				cut.Add(source)
+			}
+		}
+	}
+	return cut
+}
+
 // CloseUpward adds every node that a node of set precedes.
 func (g *Graph) CloseUpward(set Set) {
 	for first := range set.GetNodes() {

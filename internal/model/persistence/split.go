@@ -146,7 +146,7 @@ func estimateNodeCount(t *trace.Trace) int {
 			count += 2 * (len(event.Data)/t.Servers[event.Process].SectorSize + 2)
 		}
 	}
-	return min(count, MaxNodeCount/4)
+	return min(count, MaxNodeCount)
 }
 
 func (s *splitter) addInode(server int32, inode Inode) {

@@ -17,10 +17,12 @@ func ComputeSignature(t trace.Indexed) xxh3.Uint128 {
 	histories, counts := make([][]byte, len(t.Processes)+1), make([]int64, len(t.Processes))
 	// positions[1+event] counts the events of its process that the hash covers, up to event.
 	positions := make([]int64, 1+len(t.Events))
-	hasConcurrentSync := slices.ContainsFunc(t.Events, func(event trace.Event) bool { return event.ConcurrentCount > 0 })
+	// ConcurrentCount includes messages, and only messages tell the order among processes that are not indexed.
+	hasPartialClocks := t.Order.GetIndexedCount() < len(t.Processes)
+	coversMessages := hasPartialClocks || slices.ContainsFunc(t.Events, func(event trace.Event) bool { return event.ConcurrentCount > 0 })
 	for index, event := range t.Events {
 		isMessage := event.Op == trace.Send || event.Op == trace.Receive
-		if positions[1+index] = counts[event.Process]; isMessage && !hasConcurrentSync { // ConcurrentCount includes messages.
+		if positions[1+index] = counts[event.Process]; isMessage && !coversMessages {
 			continue
 		}
 		if event.IsFaultMark(trace.DiskError, trace.ServerKill, trace.PowerLoss, trace.RankKill) {
@@ -28,7 +30,10 @@ func ComputeSignature(t trace.Indexed) xxh3.Uint128 {
 		}
 		history := appendFields(histories[event.Process], []string{event.Path, event.NewPath, event.Name}, event.Data,
 			int64(event.Op), int64(event.Call), int64(event.ConcurrentCount), int64(event.Handle), event.Offset, event.Length)
-		for process, last := range t.Order.GetClock(int32(index)) {
+		if send := t.Order.GetSend(int32(index)); send != trace.None && hasPartialClocks {
+			history = binary.AppendVarint(binary.AppendVarint(history, int64(t.Events[send].Process)), positions[1+send])
+		}
+		for process, last := range t.Order.GetIndexedClock(int32(index)) {
 			if int32(process) != event.Process {
 				history = binary.AppendVarint(history, positions[1+last])
 			}
