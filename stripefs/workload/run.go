@@ -65,9 +65,8 @@ func (s *Script) runSetup(ctx context.Context, rank record.Rank, state *jobState
 		if err := callFunction(ctx, rank, session, state, setup); err != nil {
 			return err
 		}
-	} else if record.IsInFaultSearch(rank) { // A restart can then lose what the servers have written at their first request.
-		_, err := session.GetClient().ListPath("/")
-		return err
+	} else if record.IsInFaultSearch(rank) { // Faults then also meet the servers' first requests.
+		return nil
 	}
 	return session.GetClient().SyncAll()
 }

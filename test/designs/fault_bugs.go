@@ -150,6 +150,24 @@ var laterFaultBugs = []mutants.Mutant{
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk .* fails in .*syncChunk",
 	},
 	{
+		Name: "activation-never-repeated", Description: "a server whose activation has failed on its disk ignores all later ones",
+		Edits: []overlay.Edit{{
+			File: "stripefs/activation.go", Function: "activateServer",
+			Old: "err = s.setNeedsRepair(true)", New: "if err = s.setNeedsRepair(true); err != nil { return err }",
+		}},
+		Workload: "faults-append-and-sync",
+		Expected: mutants.FilesystemFinding, Title: "call never returns if a disk .* fails in .*storeRecord",
+	},
+	{
+		Name: "last-retry-counts-as-success", Description: "a storage server acknowledges a write after three failed attempts",
+		Edits: []overlay.Edit{{
+			File: storageFile, Function: "writeChunk", Old: "if err := s.disk.WriteAt(path, unit, offset); err != nil { return err }",
+			New: "for attempt := 0; attempt < 3 && s.disk.WriteAt(path, unit, offset) != nil; { attempt++ }",
+		}},
+		Workload: "faults-append-and-sync",
+		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk write fails in .*writeChunk",
+	},
+	{
 		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
 		Edits: []overlay.Edit{{
 			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "in.Name)); ignoreNotFound(err) != nil", New: "in.Name)); err != nil",
