@@ -33,8 +33,8 @@ type consequenceError struct {
 // faultInjector is the state of an execution that may have a fault.
 type faultInjector struct {
 	faults.Fault
-	execution    faults.Execution
-	isProgramBug func(error) bool
+	execution faults.Execution
+	getDamage func(error) string
 	// hasHappened is whether the trace has the mark of the fault.
 	hasHappened, hasRestarted, isInNextJob bool
 	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
@@ -56,7 +56,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 			return nil, err
 		}
 		r := newRecorder(endpoints, job, plan{}, payloads)
-		r.fault = &faultInjector{Fault: fault, isProgramBug: job.IsProgramBug, exchangeLimit: exchangeLimit}
+		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit}
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
 		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {

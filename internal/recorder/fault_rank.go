@@ -158,8 +158,8 @@ func (t *tracedRank) endAfterFault() error {
 	if _, isLimit := errors.AsType[LimitError](t.result); isLimit && !t.isKilled {
 		return t.result
 	}
-	if t.result != nil && !t.isKilled && r.fault.isProgramBug != nil && r.fault.isProgramBug(t.result) {
-		return consequenceError{t.result, t.process, trace.ProgramBugDamage}
+	if t.result != nil && !t.isKilled && r.fault.getDamage != nil && r.fault.getDamage(t.result) != "" {
+		return consequenceError{t.result, t.process, r.fault.getDamage(t.result)}
 	}
 	r.abortGather()
 	return nil

@@ -55,8 +55,8 @@ type Job struct {
 	StartRestartableServers func() ([]Endpoint, error)
 	// ExpendableServers are those whose loss the system tolerates. Each gets an execution with a trace.ServerLoss.
 	ExpendableServers []int
-	// IsProgramBug, if not nil, selects the errors of a rank that are a finding even after a fault.
-	IsProgramBug func(error) bool
+	// GetDamage, if not nil, returns that of a rank's error which is a finding even after a fault, and otherwise the empty string.
+	GetDamage func(error) string
 	// RunNextJob, if not nil, follows the ranks of each execution with a fault, as a new client of the running servers.
 	// It receives their calls, and must succeed.
 	RunNextJob func(rank Rank, earlierCalls []Call) error

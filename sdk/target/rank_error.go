@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -33,10 +34,8 @@ func addRankErrorPhases(program task.Program, t *Trace) task.Program {
 			}
 			return &task.Failure{Damage: t.Events[index].Path, Message: string(t.Events[index].Data)}
 		}
-		layer := task.Filesystem
-		if t.Events[index].Path == trace.ProgramBugDamage {
-			layer = task.Application
-		}
+		layers := map[string]task.Layer{trace.ProgramBugDamage: task.Application, trace.RestoreDamage: task.Checkpoint}
+		layer := cmp.Or(layers[t.Events[index].Path], task.Filesystem)
 		phases = append(phases, task.Phase{Name: "fault-consequence", Layer: layer, Keys: []string{""}, Run: failAfterMark})
 	}
 	if messages := t.Execution.Errors; len(messages) > 0 {

@@ -26,8 +26,8 @@ const (
 	FaultConsequence = "consequence"
 )
 
-// ProgramBugDamage is the only Path of a FaultConsequence that blames the application.
-const ProgramBugDamage = "script error"
+// The values of Path in a FaultConsequence that blame the application and the checkpoint library. All others blame the file system.
+const ProgramBugDamage, RestoreDamage = "script error", "restore failed"
 
 // FailedPrefix precedes the Name of a call that has returned an error, or lost its rank, after the fault of its
 // execution. It may have taken effect in whole, in part or not at all, and its IDs may be 0.

@@ -2,12 +2,18 @@ package workload
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/script"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
 )
 
 // checkpointError is an error of the checkpoint library, which need not have an errno.
@@ -32,9 +38,33 @@ func callAttempt(thread *starlark.Thread, _ *starlark.Builtin, positional starla
 	return starlark.None, err
 }
 
-// isProgramBug implements record.Job.IsProgramBug.
-func isProgramBug(err error) bool {
+// restoreError is a result of checkpoint.Restore that a fault has changed.
+type restoreError struct{ error }
+
+// compareRestores restores the checkpoint in directory twice. One fault can make either fail, but must not change its result.
+func compareRestores(client *stripefs.Client, directory string) error {
+	var results []string
+	for range 2 {
+		if step, data, err := checkpoint.Restore(client, directory, 0); err == nil && step == nil {
+			results = append(results, "no step")
+		} else if err == nil {
+			results = append(results, fmt.Sprintf("step %d with %d bytes of the hash %x", step.Number, len(data), xxh3.Hash(data)))
+		}
+	}
+	if len(slices.Compact(results)) < 2 {
+		return nil
+	}
+	return restoreError{fmt.Errorf("the first Restore of %s returns %s, and the second %s", directory, results[0], results[1])}
+}
+
+// getDamage implements record.Job.GetDamage.
+func getDamage(err error) string {
 	_, isRefusal := errors.AsType[checkpointError](err)
 	_, isRenameError := errors.AsType[*os.LinkError](err)
-	return !isRefusal && !isRenameError && script.IsInterpreterError(err)
+	if _, isRestoreError := errors.AsType[restoreError](err); isRestoreError {
+		return trace.RestoreDamage
+	} else if !isRefusal && !isRenameError && script.IsInterpreterError(err) {
+		return trace.ProgramBugDamage
+	}
+	return ""
 }

@@ -54,7 +54,7 @@ var pathReadNames = []string{"exists", "size", "list_dir", "read_file"}
 
 // getLoggedNames returns the methods of io that use the rank. The others are pure functions.
 var getLoggedNames = sync.OnceValue(func() []string {
-	return slices.AppendSeq(slices.Clone(pathReadNames), maps.Keys(getSessionFunctions()))
+	return slices.AppendSeq(slices.Clone(pathReadNames), maps.Keys(getSessionFunctions(nil)))
 })
 
 // interceptMethods makes each logged method call intercept, which runs the original with its parameter run.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -34,6 +35,8 @@ type jobState struct {
 	checksums map[logKey][]trace.Checksum
 	// getInstrumented is shared too.
 	getInstrumented func() (*instrumentedScript, error)
+	// checkpointDirectories, unless nil, receives the directory of each Save.
+	checkpointDirectories map[string]bool
 }
 
 // NewJob returns the script's setup and run as a job. Cancelling ctx interrupts the interpreter.
@@ -45,11 +48,14 @@ func (s *Script) NewJob(ctx context.Context) record.Job {
 		nextJob = ObserveFiles
 	}
 	return record.Job{
-		RunNextJob: nextJob, IsProgramBug: isProgramBug,
+		RunNextJob: nextJob, GetDamage: getDamage,
 		IdleDuration: s.IdleDuration,
 		Setup: func(rank record.Rank) error {
 			newState := &jobState{logs: state.logs, checksums: state.checksums, getInstrumented: state.getInstrumented}
 			newState.memory.dataBytes.Store(state.memory.dataBytes.Load())
+			if s.RankCount == 1 && record.IsInFaultSearch(rank) {
+				newState.checkpointDirectories = map[string]bool{}
+			}
 			defer func() { state = newState }() // Another execution can run while this one pauses.
 			return s.runSetup(ctx, rank, newState)
 		},
@@ -77,7 +83,13 @@ func (s *Script) runRank(ctx context.Context, rank record.Rank, state *jobState)
 	if run == nil {
 		return fmt.Errorf("%s: run is not defined, expected def run(io, rank)", s.Source.Main)
 	}
-	return callFunction(ctx, rank, stripefs.NewSession(rank), state, run, starlark.MakeInt(rank.GetIndex()))
+	session := stripefs.NewSession(rank)
+	for _, directory := range slices.Sorted(maps.Keys(state.checkpointDirectories)) {
+		if err := compareRestores(session.GetClient(), directory); err != nil {
+			return err
+		}
+	}
+	return callFunction(ctx, rank, session, state, run, starlark.MakeInt(rank.GetIndex()))
 }
 
 // callFunction calls function with io and the given arguments, and adds its calls of io methods to state.callCount.
@@ -122,7 +134,7 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 	methods := script.NewReadMethods(func(thread *starlark.Thread) script.Reader {
 		return liveReader{session.GetClient(), rank, thread}
 	})
-	maps.Copy(methods, script.NewMethods(getSessionFunctions(), func(thread *starlark.Thread) *stripefs.Session {
+	maps.Copy(methods, script.NewMethods(getSessionFunctions(state), func(thread *starlark.Thread) *stripefs.Session {
 		session.SetNextSite(getCallSite(thread))
 		return session
 	}))
@@ -157,7 +169,7 @@ func newSessionMethods(rank record.Rank, session *stripefs.Session, state *jobSt
 
 type sessionFunction = func(*stripefs.Session, script.Arguments) (starlark.Value, error)
 
-func getSessionFunctions() map[string]sessionFunction {
+func getSessionFunctions(state *jobState) map[string]sessionFunction {
 	return map[string]sessionFunction{
 		"mkdir":      adaptPathCall((*stripefs.Session).Mkdir),
 		"rmdir":      adaptPathCall((*stripefs.Session).Rmdir),
@@ -173,7 +185,7 @@ func getSessionFunctions() map[string]sessionFunction {
 		"rename":     callRename,
 		"barrier":    callBarrier,
 		"mark":       callMark,
-		"checkpoint": callCheckpoint,
+		"checkpoint": state.callCheckpoint,
 	}
 }
 
@@ -283,7 +295,7 @@ func callMark(session *stripefs.Session, arguments script.Arguments) (starlark.V
 	return starlark.None, nil
 }
 
-func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
+func (s *jobState) callCheckpoint(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
 	options := checkpoint.Options{Keep: defaultKeep}
 	layout := string(checkpoint.FilePerRank)
 	var data script.Data
@@ -291,6 +303,9 @@ func callCheckpoint(session *stripefs.Session, arguments script.Arguments) (star
 		return nil, err
 	}
 	options.Layout = checkpoint.Layout(layout)
+	if s.checkpointDirectories != nil {
+		s.checkpointDirectories[options.Directory] = true
+	}
 	session.SetCallAmender(func(call *record.Call) {
 		if call.Name == checkpoint.OptionsCall {
 			call.Offset = int64(options.Keep)

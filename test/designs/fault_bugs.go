@@ -168,6 +168,14 @@ var laterFaultBugs = []mutants.Mutant{
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk write fails in .*writeChunk",
 	},
 	{
+		Name: "unreadable-step-is-no-step", Description: "Restore reports that there is no checkpoint if it cannot read its data",
+		Edits: []overlay.Edit{{
+			File: "checkpoint/restore.go", Function: "Restore", Old: "pruned step. } return nil, nil, err", New: "pruned step.\n}\nreturn nil, nil, nil",
+		}},
+		Workload: "faults-checkpoint-restored",
+		Expected: mutants.CheckpointFinding, Title: "restore failed if a disk read fails in .*",
+	},
+	{
 		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
 		Edits: []overlay.Edit{{
 			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "in.Name)); ignoreNotFound(err) != nil", New: "in.Name)); err != nil",

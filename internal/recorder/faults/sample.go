@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -31,7 +32,8 @@ func NewOrigin(t *trace.Trace, call int32, site trace.Site) Origin {
 // faultClass is equal for the faults that meet the same code in the same way, also in different workloads.
 type faultClass struct {
 	Origin
-	kind                        string
+	// role is the name of a restarted server with 0 for its number.
+	kind, role                  string
 	effect                      Effect
 	hasImage, isKill, hasPauses bool
 }
@@ -53,7 +55,7 @@ func listClasses(baseline *Execution, faults []Fault) (classes []faultClass) {
 		case IOError:
 			class.Origin = baseline.DiskCalls[f.Position].Origin
 		case ServerRestart:
-			class.Origin = origins[f.Process][f.Position]
+			class.Origin, class.role = origins[f.Process][f.Position], numbered.GetShape(t.Processes[f.Process])
 		}
 		classes = append(classes, class)
 	}
