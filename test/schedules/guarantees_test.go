@@ -44,6 +44,8 @@ func TestBrokenGuaranteeIsWithdrawn(t *testing.T) {
 		{"unordered", `io.create("/a"); io.unlink("/old")`, withoutOrder},
 		{"unordered", `io.write(io.open("/old"), 0, "x"); io.create("/a")`, withoutOrder},
 		{"unordered", `file = io.create("/a"); io.write(file, 0, "x"); io.fsync(file)`, withoutOrder},
+		{"ext4-ordered", `[io.create("/%d" % index) for index in range(600)]`, all},
+		{"unordered", `[io.create("/%d" % index) for index in range(600)]`, withoutOrder},
 		{"ext4-ordered", `io.rename("/old", "/a")`, withoutRenames},
 		{"btrfs", `io.rename("/old", "/a")`, all},
 	} {

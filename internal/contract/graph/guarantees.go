@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
@@ -35,7 +36,7 @@ func VerifyGuarantees(
 		return declared, nil
 	}
 	// A crash that breaks the contract is a finding, and says nothing about the guarantees.
-	keepsContract := table.Or(v.listViolations(v.rebuildHistory(kept))...).Not()
+	keepsContract := table.Or(v.listViolations(v.rebuildHistory(kept), nil)...).Not()
 	for _, add := range []func(*trace.Guarantees){
 		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
 		func(g *trace.Guarantees) { g.OrdersSector = declared.OrdersSector },
@@ -102,9 +103,28 @@ func (v *verifier) hasAtomicSizes() bool {
 }
 
 func (v *verifier) keepsGuarantees(h *history, crashes guard.Guard) bool {
-	return !slices.ContainsFunc(v.listViolations(h), func(violation guard.Guard) bool {
-		return v.isPossible(v.table.And(crashes, violation))
-	})
+	getExact := sync.OnceValue(func() []guard.Guard { return v.listViolations(h, nil) })
+	for index, superset := range v.listViolations(h, v.widenToEffect) {
+		if v.isPossible(v.table.And(crashes, superset)) && v.isPossible(v.table.And(crashes, getExact()[index])) {
+			return false
+		}
+	}
+	return true
+}
+
+// widening returns a superset of the crashes in which a change has persisted.
+type widening func(c *change, isPersisted guard.Guard) guard.Guard
+
+// widenToEffect replaces a large isPersisted, which names all later changes of a journal, by the micro-operation of c if it implies that.
+func (v *verifier) widenToEffect(c *change, isPersisted guard.Guard) guard.Guard {
+	if c.call.isSetup() || !v.table.IsLarge(isPersisted) {
+		return isPersisted
+	}
+	first, end := v.table.GetGraph().GetPersistNodes(c.call.effectTime)
+	if first == end || v.isPossible(v.table.And(isPersisted, v.table.NewLiteral(first).Not())) {
+		return isPersisted
+	}
+	return v.table.NewLiteral(first)
 }
 
 // observedRegister is a register with the crashes in which it has each value.
@@ -138,10 +158,11 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 }
 
 // listViolations returns, for each value of a register, the crashes that have it after a later change has persisted.
-func (v *verifier) listViolations(h *history) (violations []guard.Guard) {
+// Unless widen is nil, each element is a superset of those.
+func (v *verifier) listViolations(h *history, widen widening) (violations []guard.Guard) {
 	registers := v.listRegisters(h)
 	// A value that a register has had before shows a change only together with the result of the first pass.
-	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil))
+	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil, widen), widen)
 	for _, r := range registers {
 		var conditions []guard.Guard
 		hasLaterChange, isSeen := guard.False, map[uint64]bool{}
@@ -161,7 +182,7 @@ func (v *verifier) listViolations(h *history) (violations []guard.Guard) {
 // inferPersistence returns the crashes in which each change is synced, shows in a value, or precedes such a change.
 // known is nil, or an earlier result.
 func (v *verifier) inferPersistence(
-	h *history, registers []observedRegister, known map[*change]guard.Guard,
+	h *history, registers []observedRegister, known map[*change]guard.Guard, widen widening,
 ) map[*change]guard.Guard {
 	reasons := map[*change][]guard.Guard{}
 	for _, r := range registers {
@@ -183,8 +204,8 @@ func (v *verifier) inferPersistence(
 		if current.isSetup() {
 			syncs = append(syncs, guard.True)
 		} else if current.group != nil {
-			for _, sync := range current.group.syncs {
-				syncs = append(syncs, v.table.NewLiteral(v.table.GetGraph().GetEventNode(sync.End)))
+			for _, syncCall := range current.group.syncs {
+				syncs = append(syncs, v.table.NewLiteral(v.table.GetGraph().GetEventNode(syncCall.End)))
 			}
 		}
 		for _, c := range slices.Backward(current.changes) {
@@ -193,6 +214,9 @@ func (v *verifier) inferPersistence(
 				conditions = append(conditions, isPersisted[later])
 			}
 			isPersisted[c] = v.table.UnionAll(conditions) // With Or, each query would visit all later changes of its journal.
+			if widen != nil {
+				isPersisted[c] = widen(c, isPersisted[c])
+			}
 		}
 	}
 	return isPersisted
