@@ -116,7 +116,7 @@ func (s *executionSet) addExecutions(ctx context.Context, requestedCount int) (e
 		}
 	}
 	if selection.IsDeferred {
-		first.Execution.Coverage = append(first.Execution.Coverage, trace.ScheduleCoverage{Kind: trace.DeferredExecutions})
+		first.Execution.AddDeferredWork(trace.DeferredExecutions, selection.Progress)
 		s.deferRaces(isSeparate)
 		return nil
 	}

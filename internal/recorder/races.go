@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"context"
-	"encoding/base64"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,7 +14,7 @@ import (
 // a new failure is retained, after all other executions. Most jobs have no such race. A job therefore judges its races in any
 // order and division, and runs the sequential loop only if one fails. See journal/critical-path.md.
 
-// Races is the progress of such a job. The Text of trace.DeferredRaces is the encoding of its start, in Base64.
+// Races is the progress of such a job. The deferred work trace.DeferredRaces is the encoding of its start.
 type Races struct {
 	Queue []racePlan
 	// Signatures are those of the recorded executions. The first RetainedCount belong to retained ones.
@@ -67,8 +66,7 @@ func (s *executionSet) deferRaces(hasDeferredSelection bool) {
 		Queue: exportPlans(s.plans), Signatures: s.signatures, RetainedCount: len(s.signatures), HasDeferredSelection: hasDeferredSelection,
 		ExecutionSize: measureTrace(s.executions[0]), IdleRequestLimit: s.idleRequestLimit, RequestLimit: s.requestLimit,
 	})
-	first := &s.executions[0].Execution
-	first.Coverage = append(first.Coverage, trace.ScheduleCoverage{Kind: trace.DeferredRaces, Text: base64.StdEncoding.EncodeToString(encoded)})
+	s.executions[0].Execution.AddDeferredWork(trace.DeferredRaces, encoded)
 }
 
 // addFailingRaces is the sequential loop. isProgramCovered means that the selector accounts for the program.

@@ -19,8 +19,9 @@ type Selector interface {
 
 // Selection is the result of Selector.SelectSchedules.
 type Selection struct {
-	// IsDeferred means that other work units complete the selection. The other fields are then zero.
+	// IsDeferred means that other work units complete the selection, from Progress unless that is empty. The other fields are then zero.
 	IsDeferred bool
+	Progress   []byte
 	// Executions have the failures of the program that the first execution lacks.
 	Executions []*Trace
 	// CoversProgram means that no execution within the bound of the search has another failure of the program.

@@ -1,9 +1,7 @@
 package target
 
 import (
-	"cmp"
 	"context"
-	"encoding/base64"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -20,14 +18,12 @@ func (s *service) recordStage(request protocol.SelectionRequest, stage recorder.
 
 // decodeRaces returns the races of request with its outcomes, or only those of its part.
 func decodeRaces(request protocol.SelectionRequest) (races recorder.Races, err error) {
-	if len(request.Progress) == 0 {
-		encoded, err := base64.StdEncoding.DecodeString(request.Races)
-		return races, cmp.Or(err, codec.Unmarshal(encoded, &races))
-	}
 	if err := codec.Unmarshal(request.Progress, &races); err != nil {
 		return races, err
 	}
-	races.Queue = races.Queue[request.Part.Start:request.Part.End]
+	if request.Part.End > 0 || len(request.Outcomes) > 0 { // The outcomes replace the whole queue.
+		races.Queue = races.Queue[request.Part.Start:request.Part.End]
+	}
 	for _, encoded := range request.Outcomes {
 		var part recorder.Races
 		if err := codec.Unmarshal(encoded, &part); err != nil {
@@ -38,7 +34,7 @@ func decodeRaces(request protocol.SelectionRequest) (races recorder.Races, err e
 	return races, nil
 }
 
-// continueRaces is continueSelection for protocol.SelectionRequest.Races.
+// continueRaces is continueSelection for protocol.SelectionRequest.JudgesRaces.
 func (s *service) continueRaces(request protocol.SelectionRequest, sizeBudget int) (result protocol.SelectionResult, err error) {
 	races, err := decodeRaces(request)
 	partLength, isPart := max(1, sizeBudget/(races.ExecutionSize+raceBaseSize)), request.Part != protocol.SelectionPart{}

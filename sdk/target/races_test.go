@@ -53,12 +53,12 @@ func TestDividedRacesEqualTheSequentialLoop(t *testing.T) {
 		expected := testutil.RequireValue(s.recordStage(request, stage))(t)
 		stage.DefersRaces = true
 		deferred := testutil.RequireValue(s.recordStage(request, stage))(t)
-		request.Races = deferred[0].Execution.GetDeferredRaces()
+		request.Progress = testutil.RequireValue(deferred[0].Execution.GetDeferredWork(trace.DeferredRaces))(t)
 		result, partCount := runRounds(t, request, func(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
 			return s.continueRaces(request, 1)
 		})
 		if result.HasFailingRace {
-			request.Races, request.RetainsRaces = "", true
+			request.Progress, request.RetainsRaces = nil, true
 			result, _ = runRounds(t, request, func(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
 				return s.continueSelection(request, 1)
 			})

@@ -140,10 +140,10 @@ func (s *service) SelectExecutions(request protocol.SelectionRequest) (protocol.
 	if s.definition.RecordWorkload == nil {
 		return protocol.SelectionResult{}, errCannotRecord
 	}
-	if heap.PreferCollections(); request.Races != "" {
+	if heap.PreferCollections(); request.JudgesRaces {
 		return s.continueRaces(request, raceSizeBudget)
 	}
-	return s.continueSelection(request, 2*explore.DefaultWorkBudget)
+	return s.continueSelection(request, explore.DefaultWorkBudget)
 }
 
 // observedSelector keeps the result of SelectSchedules.
@@ -163,14 +163,15 @@ func (s *service) continueSelection(request protocol.SelectionRequest, unitWork 
 	if err != nil {
 		return result, err
 	}
+	isDeferred := request.HasStorageExecutions || !request.RetainsRaces // Otherwise the record command has completed the selection.
 	stage := recorder.Stage{FailingRaces: &recorder.FailingRaces{}, NewSelector: func(first *Trace) recorder.Selector {
 		selector.Selector = s.definition.newSelector(first, unitWork)
-		if selector.IsDeferred = request.HasStorageExecutions || !request.RetainsRaces; progress != nil {
+		if selector.IsDeferred = isDeferred; progress != nil {
 			selector.Progress, selector.Outcomes, selector.Range = *progress, outcomes, judge.Range(request.Part)
 		}
 		return &selector
 	}}
-	stage.OnlySelects = progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
+	stage.OnlySelects = isDeferred && progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
 	if request.HasStorageExecutions {
 		stage.Storage, stage.DefersRaces = recorder.StorageRecordedEarlier, !request.RetainsRaces
 	}

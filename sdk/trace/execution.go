@@ -1,6 +1,9 @@
 package trace
 
-import "slices"
+import (
+	"encoding/base64"
+	"slices"
+)
 
 // MaxExecutionCount limits the schedules and placements in one trace file.
 const MaxExecutionCount = 256
@@ -62,15 +65,23 @@ const (
 	UnrecordedExecutions = "unrecorded_executions"
 )
 
-// DeferredRaces is the ScheduleCoverage.Kind whose Text is the result of GetDeferredRaces.
+// DeferredRaces is the ScheduleCoverage.Kind for which HasDeferredRaces holds.
 const DeferredRaces = "deferred_races"
 
-// GetDeferredRaces returns the races that a job on the first execution e must still judge, which only its target decodes, or "".
-func (e Execution) GetDeferredRaces() string {
-	if index := slices.IndexFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == DeferredRaces }); index >= 0 {
-		return e.Coverage[index].Text
+// HasDeferredRaces reports whether e is a first execution whose races for the file system's layer a job must still judge.
+func (e Execution) HasDeferredRaces() bool { return e.hasCoverage(DeferredRaces) }
+
+// AddDeferredWork adds the coverage DeferredExecutions or DeferredRaces, with the state from which the target continues.
+func (e *Execution) AddDeferredWork(kind string, state []byte) {
+	e.Coverage = append(e.Coverage, ScheduleCoverage{Kind: kind, Text: base64.StdEncoding.EncodeToString(state)})
+}
+
+// GetDeferredWork returns the state of AddDeferredWork, which is empty if e lacks it.
+func (e Execution) GetDeferredWork(kind string) ([]byte, error) {
+	if index := slices.IndexFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == kind }); index >= 0 {
+		return base64.StdEncoding.DecodeString(e.Coverage[index].Text)
 	}
-	return ""
+	return nil, nil
 }
 
 // IsDeferred reports whether e is a first execution whose other schedules a job must still search.

@@ -189,7 +189,7 @@ func (e *evaluation) evaluateRecording() error {
 		return err
 	}
 	_, err := e.ReproduceFailure(confirm.Plan{})
-	if e.hasRestart && e.LacksGraph && e.selector.IsDeferred && len(e.getKnowledge().Executions) == 0 {
+	if e.hasRestart && e.LacksGraph && !e.selector.coversFirstPairs() && len(e.getKnowledge().Executions) == 0 {
 		e.retainExecution(confirm.Plan{}) // Otherwise nothing would evaluate its pairs of crashes.
 	}
 	return err

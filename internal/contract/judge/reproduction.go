@@ -67,7 +67,7 @@ func (e *evaluation) hasSeveralRanks() bool {
 
 // coversFirstExecution reports whether the job evaluates the crashes of the item on its first execution.
 func (e *evaluation) coversFirstExecution() bool {
-	return !e.item.IsSecondCrash || !e.selector.IsDeferred
+	return !e.item.IsSecondCrash || e.selector.coversFirstPairs()
 }
 
 // exploreFirstExecution adds the causes of the execution that every job retains, unless they are known.

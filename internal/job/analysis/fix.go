@@ -15,6 +15,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -30,8 +31,9 @@ type fixSearch struct {
 	Untested map[string]report.Advice
 	// Trials starts with that of the unchanged script.
 	Trials []repair.Trial
-	// NeedsFurtherExecutions is whether a finding occurs only in one. Its trials then record them all again.
-	NeedsFurtherExecutions bool
+	// NeedsStorageExecutions is whether a finding occurs only in a further execution, and the contract graphs lack it. The
+	// trials then record those for the file system's layer too.
+	NeedsStorageExecutions bool
 	// HasSlowRecording is the result of hasSlowRecording.
 	HasSlowRecording bool
 }
@@ -82,10 +84,12 @@ func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Sub
 // newFixSearch returns a search whose first trial lacks its defects.
 func newFixSearch(findings report.Findings, original *trace.Trace) fixSearch {
 	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1), HasSlowRecording: hasSlowRecording(original)}
+	confirmed := finding.DecodeContractSummary(original.Execution).Contributions
 	for _, found := range findings {
+		isConfirmed := func(other report.Contribution) bool { return report.IsSameSite(other.FindingID, found.ID) }
 		if found.IsFixPending {
 			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
-			search.NeedsFurtherExecutions = search.NeedsFurtherExecutions || found.Crash.Execution > 0
+			search.NeedsStorageExecutions = search.NeedsStorageExecutions || found.Crash.Execution > 0 && !slices.ContainsFunc(confirmed, isConfirmed)
 		}
 	}
 	return search
@@ -99,7 +103,7 @@ func (s fixSearch) planRound() (final map[string]report.Advice, trials []job.Sub
 		maps.Copy(final, advice)
 	}
 	for _, request := range requests {
-		request.TestsOnlyApplication, request.SelectsConcurrently = !s.NeedsFurtherExecutions, s.HasSlowRecording && !request.HasOneExecution
+		request.TestsOnlyApplication, request.SelectsConcurrently = !s.NeedsStorageExecutions, s.HasSlowRecording && !request.HasOneExecution
 		trials = append(trials, newTrialSubtree(request))
 	}
 	return final, trials
@@ -147,7 +151,7 @@ func (u *fixUnit) startSearch(findings report.Findings, unit job.Unit) (result j
 		if err != nil || trial == nil {
 			return job.Result{Advice: search.Untested}, err
 		}
-		if trial.TestsOnlyApplication != search.NeedsFurtherExecutions {
+		if trial.TestsOnlyApplication != search.NeedsStorageExecutions {
 			search.Trials = append(search.Trials, *trial)
 		}
 	}

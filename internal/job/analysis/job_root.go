@@ -57,7 +57,7 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 			startTrace(&result, spec, stored)
 			return result, err
 		}
-		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && (first.Execution.IsDeferred() || first.Execution.GetDeferredRaces() != "") {
+		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && (first.Execution.IsDeferred() || first.Execution.HasDeferredRaces()) {
 			startTrace(&result, spec, recording.StoredTrace{Hash: spec.Trace, ExecutionCount: header.ExecutionCount, First: first.Execution})
 			return result, nil
 		}
@@ -79,7 +79,7 @@ func lacksScheduleSearch(tracePath string) bool {
 	}
 	return err == nil && first.Workload.Main != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
 		len(first.Processes) > len(first.Servers)+1 &&
-		(!slices.ContainsFunc(first.Execution.Coverage, statesCoverage) || first.Execution.GetDeferredRaces() != "")
+		(!slices.ContainsFunc(first.Execution.Coverage, statesCoverage) || first.Execution.HasDeferredRaces())
 }
 
 // startTrace sets the children of the unit that has stored the job's trace.
@@ -89,7 +89,7 @@ func startTrace(result *job.Result, spec job.Spec, stored recording.StoredTrace)
 		arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: stored.ExecutionCount > 1 && acceptsStorageExecutions(spec)}
 		result.Children = []job.Unit{selectionKind.NewUnit(arguments, stored.Hash)}
 		startDeferredTrace(result, stored, arguments.HasStorageExecutions)
-	case stored.First.GetDeferredRaces() != "":
+	case stored.First.HasDeferredRaces():
 		result.Children = append(listStoredExecutionUnits(stored.Hash, stored), listRaceUnits(stored.Hash, stored.First)...)
 	case stored.ExecutionCount == 1:
 		result.Children = []job.Unit{{}}

@@ -33,10 +33,8 @@ type selectionArguments struct {
 	Part protocol.SelectionPart
 	// TestsOnlyApplication is that of trace.Workload.
 	TestsOnlyApplication bool
-	// HasStorageExecutions is that of protocol.SelectionRequest.
-	HasStorageExecutions bool
-	// JudgesRaces selects the deferred races of Trace instead of its schedules. RetainsRaces is that of protocol.SelectionRequest.
-	JudgesRaces, RetainsRaces bool
+	// These are those of protocol.SelectionRequest.
+	HasStorageExecutions, JudgesRaces, RetainsRaces bool
 }
 
 // selectionOutput is the blob that a unit of selectionKind passes to its children and to the join. Data is the
@@ -53,7 +51,7 @@ func listDeferredUnits(arguments selectionArguments) []job.Unit {
 
 // listRaceUnits returns the unit that judges the deferred races of first, if it has any. traceHash is that of its trace.
 func listRaceUnits(traceHash digest.Hash, first sdktrace.Execution) []job.Unit {
-	if first.GetDeferredRaces() == "" {
+	if !first.HasDeferredRaces() {
 		return nil
 	}
 	return []job.Unit{selectionKind.NewUnit(selectionArguments{Trace: traceHash, JudgesRaces: true}, traceHash)}
@@ -103,14 +101,13 @@ func executeSelectionUnit(
 	}()
 	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
 	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
-	revision := 2
-	switch {
-	case arguments.JudgesRaces:
-		request.Races = source.Execution.GetDeferredRaces()
-	case arguments.RetainsRaces: // The executions of the record command, which has had no options, must recur.
-		request.RetainsRaces, revision = true, 3
-	default:
+	if !arguments.JudgesRaces && !arguments.RetainsRaces { // Otherwise the executions of the record command, which has had no options, must recur.
 		recording.ApplyOptions(spec, &request.Workload)
+	}
+	if kind := arguments.getDeferredKind(spec); len(request.Progress) == 0 && kind != "" {
+		if request.Progress, err = source.Execution.GetDeferredWork(kind); err != nil {
+			return describeInputError(err)
+		}
 	}
 	if len(arguments.Insertions) > 0 {
 		request.Workload.Files = sourcetext.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
@@ -136,7 +133,10 @@ func executeSelectionUnit(
 	if selected.StartIndex == selected.EndIndex {
 		return result, nil
 	}
-	result.Summary.Recording = &report.Recording{Revision: revision}
+	result.Summary.Recording = &report.Recording{Revision: 2}
+	if arguments.RetainsRaces {
+		result.Summary.Recording.Revision++
+	}
 	stored, err := recording.StoreTrace(ctx, spec, environment, request.OutputPath, &result)
 	if stored.ExecutionCount > 0 {
 		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[min(max(1, selected.StartIndex), stored.ExecutionCount):]
@@ -144,11 +144,25 @@ func executeSelectionUnit(
 	return result, err
 }
 
+// getDeferredKind returns the work in a.Trace from which the first unit continues, or "" if it starts anew.
+func (a selectionArguments) getDeferredKind(spec job.Spec) string {
+	switch {
+	case a.JudgesRaces:
+		return sdktrace.DeferredRaces
+	case a.RetainsRaces || a.Trace.IsZero() || !acceptsStorageExecutions(spec):
+		return ""
+	}
+	return sdktrace.DeferredExecutions
+}
+
 // readRequest returns a request with the progress and the outcomes in blobs.
 func (a selectionArguments) readRequest(
 	ctx context.Context, environment job.Environment, blobs []digest.Hash,
 ) (protocol.SelectionRequest, error) {
-	request, outputs := protocol.SelectionRequest{Part: a.Part, HasStorageExecutions: a.HasStorageExecutions}, make([]selectionOutput, len(blobs))
+	request := protocol.SelectionRequest{
+		Part: a.Part, HasStorageExecutions: a.HasStorageExecutions, JudgesRaces: a.JudgesRaces, RetainsRaces: a.RetainsRaces,
+	}
+	outputs := make([]selectionOutput, len(blobs))
 	for index, hash := range blobs {
 		data, err := job.ReadBlob(ctx, environment, hash)
 		if err == nil {

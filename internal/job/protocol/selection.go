@@ -16,11 +16,11 @@ type SelectionRequest struct {
 	RecordRequest
 	// HasStorageExecutions means that the job explores those of a record command with DeferralVariable.
 	HasStorageExecutions bool
-	// Races, unless empty, is a result of trace.Execution.GetDeferredRaces. The request then judges those instead of schedules.
-	Races string
+	// JudgesRaces asks for trace.DeferredRaces instead of the schedules.
+	JudgesRaces bool
 	// RetainsRaces repeats the selection after SelectionResult.HasFailingRace. Only the executions of those races are new.
 	RetainsRaces bool
-	// Progress is empty at the start, and otherwise that of the previous SelectionResult.
+	// Progress is that of the previous SelectionResult. At the start it is empty, or a result of trace.Execution.GetDeferredWork.
 	Progress []byte
 	// Part, unless zero, is one of the Parts of that result, and asks only for its Outcomes.
 	Part SelectionPart

@@ -47,7 +47,7 @@ func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
 		return nil // The first unit of the execution reports err.
 	}
 	hasOmission := slices.ContainsFunc(first.Execution.Coverage, isOmission) || first.Execution.IsDeferred() ||
-		first.Execution.GetDeferredRaces() != ""
+		first.Execution.HasDeferredRaces()
 	if (!hasOmission || !NeedsAllExecutions(spec)) && !RaisesSelectionBudget(spec, first.Execution) {
 		return nil
 	}
