@@ -3,6 +3,7 @@ package tracer
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -111,6 +112,21 @@ func init() {
 		pages[1] = 'O'
 		requireSuccess(os.Rename("a/f", "a/g"))
 	}
+	scenarios["reverted store"] = func() {
+		pages := requireValue(unix.Mmap(openDescriptor("a/f", 0), 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED))
+		pages[0]++
+		requireSuccess(unix.Msync(pages, unix.MS_ASYNC))
+		pages[0]--
+	}
+	scenarios["in root"] = func() {
+		root := requireValue(unix.Open("a", unix.O_PATH, 0))
+		how := unix.OpenHow{Flags: unix.O_WRONLY | unix.O_TRUNC, Resolve: unix.RESOLVE_IN_ROOT}
+		for _, name := range []string{"/f", "../../f", "../a/f"} {
+			if file, err := unix.Openat2(root, name, &how); err == nil {
+				writeText(file, "new")
+			}
+		}
+	}
 	scenarios["punch"] = func() {
 		requireSuccess(unix.Fallocate(openDescriptor("a/f", 0), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 1))
 	}
@@ -153,6 +169,9 @@ func TestCallsBecomeEvents(t *testing.T) {
 		{"printf 12345 >a/source; printf xyz >outside", getScenarioCommand("copies"),
 			"create /copy; write /copy 0 23; write /copy 2 12; write /copy 10 yz; mark 345"},
 		{"touch a/f", getScenarioCommand("syncs"), "fdatasync /f 8192+4096; syncfs; syncfs"},
+		{"printf old >a/f", getScenarioCommand("in root"), "truncate /f 0; write /f 0 new; truncate /f 0; write /f 0 new"},
+		{"printf x >outside; ln outside other; ln outside a/f", getShellCommand("cp outside a/g; touch -c outside; rm other"),
+			"create /g; write /g 0 x"},
 		{"", getScenarioCommand("vmsplice"), "mark first; mark second"},
 		// rm prints through the C library's buffer.
 		{"touch a/f a/g", getShellCommand("LC_ALL=C rm -v a/f a/g"), "unlink /f; mark removed 'a/f'; unlink /g; mark removed 'a/g'"},
@@ -218,12 +237,46 @@ func TestUnmodelledChangeIsAnErrorUnlessExcluded(t *testing.T) {
 
 func TestUntracedChangeAndFailedCommandAreErrors(t *testing.T) {
 	for script, expected := range map[string]string{
-		"printf x >>outside": "does not rebuild",
-		"exit 3":             "exit status 3",
+		"printf x >>outside; : >a/f": "is a hard link to",
+		"exit 3":                     "exit status 3",
 	} {
 		if _, err := recordCommand(t, "touch a/f; ln a/f outside", getShellCommand(script)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error %v, expected %q", script, err, expected)
 		}
+	}
+}
+
+func TestChangeByAnUntracedProcessIsAnError(t *testing.T) {
+	options := prepareOptions(t, "touch a/f; mkfifo start", getShellCommand("echo >start; until [ -s a/f ]; do :; done")...)
+	writer := exec.CommandContext(t.Context(), "sh", "-ec", "read line <start; printf x >>a/f")
+	writer.Dir = options.WorkingDirectory
+	requireSuccess(writer.Start())
+	if _, err := Record(t.Context(), options); err == nil || !strings.Contains(err.Error(), "does not rebuild") {
+		t.Fatalf("error %v, expected a difference from the final files", err)
+	}
+	requireSuccess(writer.Wait())
+}
+
+func TestChangeOfTheRootOrTheMountsIsAnError(t *testing.T) {
+	testutil.RequirePrograms(t, "unshare", "mount")
+	if exec.Command("unshare", "-Urm", "true").Run() != nil {
+		t.Skip("user namespaces are unavailable")
+	}
+	for _, script := range []string{
+		"unshare -Ur --root / true",
+		"unshare -Urm --propagation unchanged sh -ec 'mkdir c; mount --bind a c; printf new >c/f; printf old >a/f'",
+	} {
+		_, err := recordCommand(t, "printf old >a/f", getShellCommand(script))
+		if err == nil || !strings.Contains(err.Error(), "root directory or the mounts") {
+			t.Errorf("%q: error %v, expected a refusal", script, err)
+		}
+	}
+}
+
+func TestRevertedStoreToAMappingBoundsTheVerdict(t *testing.T) {
+	recorded := testutil.RequireValue(recordCommand(t, "printf content >a/f", getScenarioCommand("reverted store")))(t)
+	if coverage := fmt.Sprint(recorded.Execution.Coverage); !strings.Contains(coverage, "mapped pages") {
+		t.Errorf("coverage %s, expected the bound of mapped pages", coverage)
 	}
 }
 

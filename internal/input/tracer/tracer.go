@@ -145,7 +145,7 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 		text := fmt.Sprintf("the files that match --exclude %q are not judged", pattern)
 		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: trace.ExcludedNames, Text: text})
 	}
-	if baseline.HasMappedWrites {
+	if baseline.HasWritableMapping {
 		r.addBound("the contents that mapped pages have at system calls")
 	}
 	r.testOrderings(ctx, baseline)

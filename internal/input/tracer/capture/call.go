@@ -160,9 +160,16 @@ func (c *call) findOperand(a argument) operand {
 	return c.resolvePath(directory, filePath, a.followsLastLink)
 }
 
+// resolveFlagsOffset is that of the field resolve in struct open_how.
+const resolveFlagsOffset = 16
+
 // resolvePath walks rest as the kernel is about to. An empty path names the directory descriptor itself.
 func (c *call) resolvePath(directory int32, rest string, followsLastLink bool) operand {
-	current := "/"
+	root := "/"
+	if c.name == "openat2" && c.readWord(c.getArgument(2)+resolveFlagsOffset)&unix.RESOLVE_IN_ROOT != 0 {
+		root = c.findDescriptor(uint64(directory)).absolutePath
+	}
+	current := root
 	if !path.IsAbs(rest) {
 		start := c.findDescriptor(uint64(directory))
 		if current = start.absolutePath; rest == "" || !path.IsAbs(current) {
@@ -171,11 +178,14 @@ func (c *call) resolvePath(directory int32, rest string, followsLastLink bool) o
 	}
 	for linkCount := 0; rest != "" && linkCount <= ptrace.MaxLinkCount; {
 		if path.IsAbs(rest) {
-			current = "/"
+			current = root
 		}
 		var name string
 		name, rest, _ = strings.Cut(strings.TrimLeft(rest, "/"), "/")
 		rest = strings.TrimLeft(rest, "/")
+		if name == ".." && current == root {
+			continue
+		}
 		next := path.Join(current, name)
 		if next == "/proc/self" || next == "/proc/thread-self" {
 			next = ptrace.GetTaskDirectory(c.task.id)

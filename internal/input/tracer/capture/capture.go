@@ -150,8 +150,8 @@ type Summary struct {
 	Holds []Hold
 	// Input is what the program has read from its standard input.
 	Input []byte
-	// HasMappedWrites is whether a store to a mapping has changed a traced file, and HasRanks whether MPI has started any.
-	HasMappedWrites, HasRanks bool
+	// HasWritableMapping is whether a store could change a traced file, and HasRanks whether MPI has started any.
+	HasWritableMapping, HasRanks bool
 	Journal
 	// Error, unless empty, describes the failure of the program or its first call that is not modelled.
 	Error string

@@ -155,6 +155,7 @@ func decodeTruncate(a argument) func(*call) {
 	return func(c *call) {
 		target := c.findOperand(a)
 		c.prepareInodeChange(target)
+		c.rejectOuterLink(target)
 		c.declareFileEvent(target, trace.Event{Op: trace.Truncate, Offset: int64(c.getArgument(1))})
 	}
 }

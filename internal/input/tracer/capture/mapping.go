@@ -90,7 +90,7 @@ func (c *call) watchRange(part mappedRange, filePath string) {
 		}
 		template := c.newRecord(EventRecord, part.target.getKey(), trace.Event{Op: trace.Write, Process: part.target.Server})
 		m = &mappedFile{file: file, template: template, start: part.offset, end: part.offset, hashes: map[int64]uint64{}}
-		c.mappedFiles = append(c.mappedFiles, m)
+		c.mappedFiles, c.summary.HasWritableMapping = append(c.mappedFiles, m), true
 	}
 	pageMask := int64(os.Getpagesize() - 1)
 	start, end := min(m.start, part.offset), max(m.end, (part.offset+part.length+pageMask)&^pageMask)
@@ -152,7 +152,6 @@ func (t *tracer) recordStores() {
 			_, _ = t.dataWriter.Write(page) // Flush returns the first error.
 		})
 		for _, record := range records {
-			t.summary.HasMappedWrites = true
 			t.writeRecord(record)
 		}
 		return !isMapped[m.template.File.Inode] && m.file.Close() == nil

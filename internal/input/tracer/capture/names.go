@@ -50,6 +50,7 @@ func decodeOpen(a argument) func(*call) {
 			c.prepareEntryChange(target)
 		case !target.isTraced():
 			c.prepareInodeChange(target)
+			c.rejectOuterLink(target)
 		case flags&unix.O_TMPFILE == unix.O_TMPFILE:
 			c.handleResult = func(descriptor int64) {
 				c.addRecord(AnonymousRecord, c.findDescriptor(uint64(descriptor)).getKey(), trace.Event{})
@@ -124,6 +125,34 @@ func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, fl
 		default:
 			c.declareNameEvent(source, trace.Event{Op: op, NewPath: destination.Path})
 		}
+	}
+}
+
+// decodeMountChange handles the calls after which a path can name another file for the task than for the tracer.
+func decodeMountChange(c *call) {
+	c.handleResult = func(int64) {
+		c.rejectCall("a change of the root directory or the mounts is not supported; run crashcut inside the container")
+	}
+}
+
+func decodeSetns(c *call) {
+	if types := uint32(c.getArgument(1)); types == 0 || types&unix.CLONE_NEWNS != 0 {
+		decodeMountChange(c)
+	}
+}
+
+// rejectOuterLink makes the success of c an error if the untraced target is a hard link to a traced file.
+func (c *call) rejectOuterLink(target operand) {
+	if target.isTraced() || target.getType() != unix.S_IFREG || target.Nlink < 2 {
+		return
+	}
+	c.handleResult = func(int64) {
+		_ = c.WalkFiles(func(absolutePath string, _ Location) error { // The final snapshot reports an unreadable directory.
+			if readLinkStatus(absolutePath).getKey() == target.getKey() {
+				c.rejectCall("%s is a hard link to %s; trace both names, or exclude both", target.absolutePath, absolutePath)
+			}
+			return nil
+		})
 	}
 }
 

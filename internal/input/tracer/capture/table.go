@@ -102,6 +102,12 @@ var commonCallTypes = map[uint64]callType{
 	unix.SYS_IO_URING_SETUP: {"io_uring_setup", decodeAsynchronousIO},
 	unix.SYS_IO_SUBMIT:      {"io_submit", decodeAsynchronousIO},
 
+	unix.SYS_CHROOT:     {"chroot", decodeMountChange},
+	unix.SYS_PIVOT_ROOT: {"pivot_root", decodeMountChange},
+	unix.SYS_MOUNT:      {"mount", decodeMountChange},
+	unix.SYS_MOVE_MOUNT: {"move_mount", decodeMountChange},
+	unix.SYS_SETNS:      {"setns", decodeSetns},
+
 	unix.SYS_FCHMOD:    {"fchmod", decodeMetadataChange(firstDescriptor)},
 	unix.SYS_FCHMODAT:  {"fchmodat", decodeMetadataChange(followedPathAt)},
 	unix.SYS_FCHMODAT2: {"fchmodat2", decodeMetadataChange(followedPathAt)},
