@@ -140,7 +140,7 @@ func newHistory(t trace.Indexed, selected contract) *history {
 	for _, server := range t.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
-	h.nextJobEvent = t.FindFaultMark(trace.NextJob)
+	h.nextJobEvent, h.mixedSectors = t.FindFaultMark(trace.NextJob), newStringCache(len(t.Events))
 	return h
 }
 

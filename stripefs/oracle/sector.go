@@ -71,9 +71,12 @@ func (r *sectorReader) internBytes(offset int64, recovered []byte) string {
 }
 
 // stringCache is a direct-mapped set of strings. It is safe for concurrent use.
-type stringCache [1 << 14]atomic.Pointer[string]
+type stringCache []atomic.Pointer[string]
 
-func (c *stringCache) internBytes(data []byte) string {
+// newStringCache returns a cache for the sectors of a trace with eventCount events.
+func newStringCache(eventCount int) stringCache { return make(stringCache, min(1+2*eventCount, 1<<14)) }
+
+func (c stringCache) internBytes(data []byte) string {
 	slot := &c[xxh3.Hash(data)%uint64(len(c))]
 	known := slot.Load()
 	if known == nil || *known != string(data) {
