@@ -102,7 +102,7 @@ func measureSource(source input.Source, targets *input.Finder, slots chan struct
 	prepared, err := preparer.Prepare(ctx, source)
 	exitOnError(err)
 	blobs := execution.NewLocalBlobs(directory)
-	prepared.Spec.Target, err = blobs.AddFile(prepared.TargetPath)
+	prepared.Spec.Target, err = blobs.AddFile(prepared.Target.Path)
 	exitOnError(err)
 	prepared.Spec.Trace, err = blobs.AddFile(prepared.TracePath)
 	exitOnError(err)

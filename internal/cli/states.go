@@ -176,7 +176,7 @@ func (c *statesCommand) addTarget(hash digest.Hash) error {
 	finder := newTargetFinder(c.Command, c.inputs.targetPath, c.host.GetScratchDirectory(), c.ErrOrStderr())
 	target, err := finder.GetExactTarget(c.Context(), hash)
 	if err == nil {
-		err = c.host.AddTarget(hash, target.Path, !target.IsConfined)
+		c.host.AddTarget(target)
 	}
 	return err
 }

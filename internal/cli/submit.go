@@ -182,7 +182,7 @@ func (s *sourceSubmitter) prepareJob(ctx context.Context, source input.Source) (
 		}
 	}
 	return submit.Job{
-		Submission: submission, Trace: submit.Blob{Path: prepared.TracePath}, Target: submit.Blob{Path: prepared.TargetPath},
+		Submission: submission, Trace: submit.Blob{Path: prepared.TracePath}, Target: submit.Blob{Path: prepared.Target.Path},
 	}, err
 }
 

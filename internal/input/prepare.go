@@ -36,10 +36,10 @@ type Job struct {
 	// Spec lacks the hash of the trace, which the caller gets from storing the file at TracePath.
 	Spec      job.Spec
 	TracePath string
-	// TargetPath is empty for a trace with a checker.
-	TargetPath string
-	// IsTargetTrusted is whether the target is the user's own, and NeedsSandbox whether the job runs any other code.
-	IsTargetTrusted, NeedsSandbox bool
+	// Target is zero for a trace that has only a checker.
+	Target Target
+	// NeedsSandbox is whether the job runs other code than the user's own target.
+	NeedsSandbox bool
 	// Cost estimates the work, relative to other jobs.
 	Cost int64
 }
@@ -84,9 +84,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		if err != nil {
 			return Job{}, err
 		}
-		prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted = target.Hash, target.Path, !target.IsConfined
+		prepared.Spec.Target, prepared.Target = target.Hash, target
 	}
-	prepared.NeedsSandbox = header.HasChecker || !prepared.IsTargetTrusted
+	prepared.NeedsSandbox = header.HasChecker || header.Target == "" || target.IsConfined
 	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()
 	prepared.Spec.IsProgram = header.ProgramPath != ""
 	// The defaults are spelled out, so that equal jobs have equal specs.

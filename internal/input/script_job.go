@@ -32,8 +32,8 @@ func (p Preparer) prepareScript(ctx context.Context, source Source) (_ Job, err 
 		return Job{}, NameScript(source.Path, err.Error())
 	}
 	prepared := Job{
-		Spec:       job.Spec{IsScript: true, Target: target.Hash, Options: p.Options, EngineVersion: version.Engine},
-		TargetPath: target.Path, IsTargetTrusted: !target.IsConfined, NeedsSandbox: target.IsConfined, Cost: unrecordedCost + source.Size,
+		Spec:   job.Spec{IsScript: true, Target: target.Hash, Options: p.Options, EngineVersion: version.Engine},
+		Target: target, NeedsSandbox: target.IsConfined, Cost: unrecordedCost + source.Size,
 	}
 	if prepared.Spec.Options.Contract, err = p.Targets.SelectContract(ctx, target, p.Options.Contract); err != nil {
 		return Job{}, err

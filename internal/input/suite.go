@@ -35,7 +35,7 @@ func (p Preparer) prepareSuite(ctx context.Context, name string) (Job, error) {
 	options.Contract, err = p.Targets.SelectContract(ctx, target, options.Contract)
 	prepared := Job{
 		Spec:      job.Spec{Target: target.Hash, Options: options, EngineVersion: version.Engine},
-		TracePath: filepath.Join(p.Directory, "suite"), TargetPath: target.Path, IsTargetTrusted: true,
+		TracePath: filepath.Join(p.Directory, "suite"), Target: target,
 	}
 	return prepared, errors.Join(err, os.WriteFile(prepared.TracePath, fmt.Appendln(nil, "crashcut-suite", suite.Version, name), 0o644))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,8 @@ type Target struct {
 	// Path is absolute.
 	Path string
 	Hash digest.Hash
+	// Info, unless nil, is the status of the file before it was hashed.
+	Info fs.FileInfo
 	// IsConfined marks a build that the user has not named or installed. It runs only in a sandbox.
 	IsConfined bool
 	// Launcher confines such a build, and Origin says where it is from.
@@ -56,8 +59,8 @@ func FindTarget(path string) (Target, error) {
 	if target.Path, err = filepath.Abs(path); err != nil {
 		return Target{}, err
 	}
-	info, err := os.Stat(path)
-	if err == nil && (!info.Mode().IsRegular() || info.Mode()&0o111 == 0) {
+	target.Info, err = os.Stat(path)
+	if err == nil && (!target.Info.Mode().IsRegular() || target.Info.Mode()&0o111 == 0) {
 		err = errors.New("not an executable file")
 	}
 	if err == nil {

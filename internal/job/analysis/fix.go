@@ -234,27 +234,35 @@ func isTargetError(err error) bool {
 
 // recordScript records the job's workload again for trial, and stores the trace.
 func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
-	client, err := protocol.AcquireTarget(u.ctx, u.environment, u.spec)
-	if err != nil {
-		return digest.Hash{}, err
-	}
-	defer func() {
-		client.Close()
-		u.statistics.CPUSeconds += client.GetCPUSeconds()
-	}()
-	request := protocol.RecordRequest{
-		Workload: u.original.Workload, Servers: u.original.Servers, OutputPath: filepath.Join(client.GetDirectory(), "fix.trace"),
-	}
+	request := protocol.RecordRequest{Workload: u.original.Workload, Servers: u.original.Servers}
 	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
 	if request.MayDefer, request.MustDefer = true, trial.SelectsConcurrently; trial.HasOneExecution {
 		request.Workload.ExecutionLimit = 1
 	}
+	hash, cpuSeconds, err := recordInTarget(u.ctx, u.spec, u.environment, request)
+	u.statistics.CPUSeconds += cpuSeconds
+	return hash, err
+}
+
+// recordInTarget stores the trace of request, whose OutputPath it sets.
+func recordInTarget(
+	ctx context.Context, spec job.Spec, environment job.Environment, request protocol.RecordRequest,
+) (hash digest.Hash, cpuSeconds float64, err error) {
+	client, err := protocol.AcquireTarget(ctx, environment, spec)
+	if err != nil {
+		return hash, 0, err
+	}
+	defer func() {
+		client.Close()
+		cpuSeconds = client.GetCPUSeconds()
+	}()
+	request.OutputPath = filepath.Join(client.GetDirectory(), "recorded.trace")
 	if err := client.RecordWorkload(request); err != nil {
-		return digest.Hash{}, err
+		return hash, 0, err
 	}
 	content, err := job.ReadOutputFile(request.OutputPath)
-	if err != nil {
-		return digest.Hash{}, err
+	if err == nil {
+		hash, err = environment.PutBlob(ctx, content)
 	}
-	return u.environment.PutBlob(u.ctx, content)
+	return hash, 0, err
 }

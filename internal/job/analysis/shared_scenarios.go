@@ -1,14 +1,18 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/input/suite"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/recording"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // passedScenarios is a unit's copy of the protocol.PassedScenarios that all jobs of a build share. Concurrent stores can lose
@@ -44,4 +48,27 @@ func (p *passedScenarios) takeAdded(added *protocol.PassedScenarios) {
 		p.table.Exchange(p.ctx, job.TableRequest{StoredKeys: p.keys, StoredValues: [][]byte{codec.MustMarshal(p.known)}, IsPerBuild: true})
 	}
 	*added = nil
+}
+
+// PassSharedScenarios is a job.Executor for the script of spec. It runs the scenarios of an empty workload with the same disks and
+// seed, and has no result but the passes that it adds to the table.
+func PassSharedScenarios(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+	source, err := recording.ReadScript(ctx, environment, spec.Trace)
+	if err != nil {
+		return job.Result{}, err
+	}
+	model := cmp.Or(source.Disks.Model, trace.DefaultModel)
+	empty := suite.Workload{Name: "empty", Script: suite.EmptyScript, Seed: source.Seed, Disks: suite.Disks{
+		MetadataModel: cmp.Or(source.Disks.MetadataModel, model), StorageModel: cmp.Or(source.Disks.StorageModel, model),
+		SectorSize: cmp.Or(source.Disks.SectorSize, trace.PageSize),
+	}}
+	request := protocol.RecordRequest{Workload: empty.GetSource(), Servers: empty.ListServers()}
+	request.Workload.ExecutionLimit = 1
+	if spec.Trace, _, err = recordInTarget(ctx, spec, environment, request); err != nil {
+		return job.Result{}, err
+	}
+	return executeClassUnit(ctx, spec, unit, environment, func(u *classUnit) (job.Result, error) {
+		_, err := u.requestLifecycle(protocol.LifecycleRequest{RunBudget: spec.Options.RunBudget})
+		return job.Result{}, err
+	})
 }

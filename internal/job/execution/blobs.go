@@ -45,6 +45,12 @@ func (b *LocalBlobs) AddFile(path string) (digest.Hash, error) {
 	return hash, err
 }
 
+// AddHashedFile is AddFile for an absolute path that the caller has hashed after it had the status info. If info is nil,
+// Acquire verifies hash.
+func (b *LocalBlobs) AddHashedFile(path string, hash digest.Hash, info fs.FileInfo) {
+	b.files.LoadOrStore(hash, localFile{path, info})
+}
+
 // Acquire implements Blobs.
 func (b *LocalBlobs) Acquire(_ context.Context, hash digest.Hash) (path string, release func(), err error) {
 	value, exists := b.files.Load(hash)

@@ -53,8 +53,6 @@ type Machine struct {
 	cache *Cache
 	// trustedTargets has the digest.Hash of each target that runs outside the sandbox as a key.
 	trustedTargets sync.Map
-	// addedTargets maps the digest.Hash of a target to the func() error that adds it to Blobs once.
-	addedTargets sync.Map
 	// requireSandbox returns an error if this machine cannot confine code.
 	requireSandbox func() error
 }
@@ -113,6 +111,11 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	runner := m.runner
 	runner.Processes = process.NewPool(runner.ScratchRoot, runner.Sandbox, parallelism)
 	defer runner.Processes.Close()
+	table := &prefetchTable{Table: runner.Table, runner: runner}
+	defer table.waitForPrefetch()
+	prefetchContext, cancelPrefetch := context.WithCancel(ctx)
+	defer cancelPrefetch()
+	runner.Table = table
 	execute := runner.Execute
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
@@ -133,6 +136,9 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 			observer.RejectSource(index, source, err)
 			return
 		}
+		if len(sources) < parallelism {
+			table.startPrefetch(prefetchContext, prepared.Spec)
+		}
 		jobs.addJob(prepared, func(jobReport report.Report) {
 			spec := prepared.Spec.Resolve(&jobReport.Summary)
 			jobReport.Name, jobReport.JobID = source.Name, "local-"+prepared.Spec.Trace.String()[:jobIDLength]
@@ -148,22 +154,16 @@ func (m *Machine) addFiles(prepared input.Job) (digest.Hash, error) {
 			return digest.Hash{}, SandboxError{err}
 		}
 	}
-	if prepared.TargetPath != "" {
-		if err := m.AddTarget(prepared.Spec.Target, prepared.TargetPath, prepared.IsTargetTrusted); err != nil {
-			return digest.Hash{}, err
-		}
+	if prepared.Target.Path != "" {
+		m.AddTarget(prepared.Target)
 	}
 	return m.Blobs.AddFile(prepared.TracePath)
 }
 
-// AddTarget makes the build at path available to units. It runs in the sandbox unless isTrusted.
-func (m *Machine) AddTarget(hash digest.Hash, path string, isTrusted bool) error {
-	if isTrusted {
-		m.trustedTargets.Store(hash, true)
+// AddTarget makes target available to units.
+func (m *Machine) AddTarget(target input.Target) {
+	if !target.IsConfined {
+		m.trustedTargets.Store(target.Hash, true)
 	}
-	addTarget, _ := m.addedTargets.LoadOrStore(hash, sync.OnceValue(func() error {
-		_, err := m.Blobs.AddFile(path)
-		return err
-	}))
-	return addTarget.(func() error)()
+	m.Blobs.AddHashedFile(target.Path, target.Hash, target.Info)
 }

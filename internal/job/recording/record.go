@@ -27,13 +27,12 @@ const (
 
 // runRecorder leaves the trace in the scratch directory, unless its result has an Error.
 func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment, deferral string) (result job.Result, err error) {
-	data, err := job.ReadBlob(ctx, environment, spec.Trace)
+	source, err := ReadScript(ctx, environment, spec.Trace)
 	if err != nil {
 		return result, err
 	}
 	directory := environment.GetScratchDirectory()
-	source, err := decodeScript(data)
-	if err := cmp.Or(err, WriteFiles(filepath.Join(directory, ScriptDirectory), source.Files)); err != nil {
+	if err := WriteFiles(filepath.Join(directory, ScriptDirectory), source.Files); err != nil {
 		return result, err
 	}
 	targetPath, err := environment.GetBlobPath(ctx, spec.Target)

@@ -4,6 +4,7 @@ package recording
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 const (
@@ -65,6 +67,15 @@ func decodeScript(data []byte) (decoded Script, err error) {
 		return decoded, fmt.Errorf("the stored script starts with %.24q, expected %q", data, scriptHeader)
 	}
 	return decoded, codec.Unmarshal(encoded, &decoded)
+}
+
+// ReadScript returns the script in a blob.
+func ReadScript(ctx context.Context, environment job.Environment, hash digest.Hash) (Script, error) {
+	data, err := job.ReadBlob(ctx, environment, hash)
+	if err != nil {
+		return Script{}, err
+	}
+	return decodeScript(data)
 }
 
 // HashWithoutName is trace.HashWithoutName for a file with the encoding of a Script.
