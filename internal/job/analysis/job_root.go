@@ -70,14 +70,14 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	return result, err
 }
 
-// lacksScheduleSearch reports whether the trace at tracePath has several ranks of a script whose classes were not searched,
+// lacksScheduleSearch reports whether the trace at tracePath has several ranks whose classes were not searched,
 // and does not say so: an earlier release has recorded it, or another build has deferred the search or its races.
 func lacksScheduleSearch(tracePath string) bool {
 	first, err := trace.ReadFileWithoutData(tracePath)
 	statesCoverage := func(entry sdktrace.ScheduleCoverage) bool {
 		return entry.Kind == sdktrace.ScheduleClasses || entry.Kind == sdktrace.ScheduleBound
 	}
-	return err == nil && first.Workload.Main != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
+	return err == nil && first.Target != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
 		len(first.Processes) > len(first.Servers)+1 &&
 		(!slices.ContainsFunc(first.Execution.Coverage, statesCoverage) || first.Execution.HasDeferredRaces())
 }
