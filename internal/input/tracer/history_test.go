@@ -139,3 +139,9 @@ os.write(file, b'b'); os.write(1, b'during'); thread.join(); os.write(1, b'after
 		t.Errorf("events %+v, expected an fsync with 3 concurrent events", events)
 	}
 }
+
+func TestHeldWriteUsesThePositionAtItsRelease(t *testing.T) {
+	t.Parallel()
+	const program = "thread = start_thread(lambda: os.write(file, b'a')); os.lseek(file, 5, 0); thread.join(); finish()"
+	requireSchedules(t, map[string]string{program: "a@0 mkdir; a@5 mkdir"})
+}

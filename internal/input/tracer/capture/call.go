@@ -23,10 +23,10 @@ type call struct {
 	task      *task
 	registers unix.PtraceRegs
 	entryTime time.Duration
-	// entryRecordCount is the length of the log when the task entered the call.
-	entryRecordCount int
-	// startRecordCount is that length when its hold or its execution began, or 0. It includes the step that was active
-	// at the entry, whose effect the task may have seen.
+	// isDelayed is whether the call has waited for other steps, or in a hold.
+	isDelayed bool
+	// startRecordCount is the length of the log when its hold or its execution began, or 0. It includes the step that
+	// was active at the entry, whose effect the task may have seen.
 	startRecordCount int
 	// isReordered is whether the call counts in a Hold.ReorderedCount.
 	isReordered bool

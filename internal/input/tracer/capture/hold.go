@@ -53,7 +53,7 @@ func (h *holder) admitCall(c *call) bool {
 		h.result.ReorderedCount++
 		c.isReordered = true
 	} else if _, isPlanned := slices.BinarySearch(h.StepIndexes, index); isPlanned {
-		h.heldCall, h.result = c, Hold{StepIndex: index}
+		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index}, true
 	}
 	return h.heldCall != c
 }

@@ -12,7 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// callType describes a system call. decode runs at its entry, and again if other steps execute before it.
+// callType describes a system call. decode runs at its entry, and again after a delay.
 type callType struct {
 	name   string
 	decode func(*call)

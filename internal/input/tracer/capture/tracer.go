@@ -288,7 +288,7 @@ func (t *tracer) discardCalls(ended *task) {
 
 // beginCall handles the stop of current at the entry of a system call.
 func (t *tracer) beginCall(current *task) {
-	c := &call{tracer: t, task: current, entryRecordCount: t.recordCount, entryTime: time.Since(t.startTime)}
+	c := &call{tracer: t, task: current, entryTime: time.Since(t.startTime)}
 	message, err := unix.PtraceGetEventMsg(current.id)
 	if errors.Join(err, unix.PtraceGetRegs(current.id, &c.registers)) != nil {
 		return
@@ -301,7 +301,7 @@ func (t *tracer) beginCall(current *task) {
 	if c.step.Op == 0 {
 		c.executeCall()
 	} else if t.Rerun == nil || t.holder.admitCall(c) {
-		t.queuedCalls = append(t.queuedCalls, c)
+		c.isDelayed, t.queuedCalls = t.activeCall != nil, append(t.queuedCalls, c)
 	}
 }
 
@@ -309,8 +309,8 @@ func (t *tracer) beginCall(current *task) {
 func (t *tracer) startQueuedCall() {
 	for t.activeCall == nil && len(t.queuedCalls) > 0 {
 		c := t.queuedCalls[0]
-		if t.queuedCalls = t.queuedCalls[1:]; c.entryRecordCount != t.recordCount {
-			c.decodeCall() // Its paths may name other files by now.
+		if t.queuedCalls = t.queuedCalls[1:]; c.isDelayed {
+			c.decodeCall() // Its paths, descriptors and file position may have changed.
 		}
 		if c.step.Op != 0 {
 			t.recordStores()
