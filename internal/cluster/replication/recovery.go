@@ -30,8 +30,6 @@ type recovery struct {
 	hasLostMajority  bool
 	// caughtUpTick is when isCurrent was set.
 	caughtUpTick int
-	// foreignTerm is the term in which Raft was started, or a later one whose leader has sent an empty entry, as earlier releases do.
-	foreignTerm uint64
 }
 
 func (n *Node) beginPeerQuery(incarnation uint64) {
@@ -146,7 +144,6 @@ func (n *Node) startRaft(highestPeerTerm uint64) (err error) {
 		state.Term, state.Vote = max(state.Term, highestPeerTerm), toRaftID(n.slot)
 		n.isUnsaved = true
 	}
-	n.foreignTerm = state.Term
 	n.config.Logger.Info("queried the other coordinators", "term", state.Term, "recovery_position", n.recoveryPosition,
 		"position", n.log.getPosition())
 	n.raft, err = raft.NewRawNode(&raft.Config{
