@@ -19,7 +19,7 @@ const (
 
 // PathSolver decides which branches are possible on the paths of a symbolic execution. Consecutive paths share a prefix.
 //
-// A short search with deferral decides most branches. Then a local search, which only propagates the older disjunctions of the
+// An earlier model, or else a short search with deferral, decides most branches. Then a local search, which only propagates the older disjunctions of the
 // path, may rule a branch out. Only then the whole path is searched, and ever more rarely at a site where that rules nothing out.
 type PathSolver struct {
 	// HasSkippedSearch means that a guard was kept without a search of the whole path since Reset.
@@ -37,6 +37,7 @@ type PathSolver struct {
 	wastedStepCount int64
 	// ineffectiveCounts has, by site, the calls past wastedStepLimit since searchGuard has ruled a branch out in few steps.
 	ineffectiveCounts map[int]int
+	models            modelCache
 }
 
 // siteHistory describes the full searches at one site that have followed a local search.
@@ -57,7 +58,9 @@ const NoSite = 0
 
 // NewPathSolver returns a solver with an empty path.
 func (t *Table) NewPathSolver() *PathSolver {
-	return &PathSolver{table: t, solver: t.NewSolver(), histories: map[int]siteHistory{}, ineffectiveCounts: map[int]int{}}
+	return &PathSolver{
+		table: t, solver: t.NewSolver(), histories: map[int]siteHistory{}, ineffectiveCounts: map[int]int{}, models: modelCache{table: t},
+	}
 }
 
 // Reset starts another execution, on which the earlier ones have no influence.
@@ -141,9 +144,22 @@ func (p *PathSolver) ListPossible(guards []Guard, site, stepBudget int) (indexes
 }
 
 func (p *PathSolver) solveGuard(f Guard, site, stepBudget int) Answer {
-	if answer := p.solver.runQuery(p.table.getCDCLSolver(true), f, query{stepBudget: deferringStepBudget}); answer != Unknown {
-		return answer
+	if p.models.hasModel(p.path, f) {
+		return Satisfiable
 	}
+	solver, earlierStepCount := p.table.getCDCLSolver(true), p.table.GetSolverStepCount()
+	answer := p.solver.runQuery(solver, f, query{stepBudget: deferringStepBudget})
+	if answer == Unknown {
+		solver, answer = p.table.getCDCLSolver(false), p.searchWithBackoff(f, site, stepBudget)
+	}
+	if answer == Satisfiable {
+		p.models.addModel(solver, int(p.table.GetSolverStepCount()-earlierStepCount))
+	}
+	return answer
+}
+
+// searchWithBackoff is searchGuard, but ever more rarely once that has wasted many steps.
+func (p *PathSolver) searchWithBackoff(f Guard, site, stepBudget int) Answer {
 	if site != NoSite && p.wastedStepCount > wastedStepLimit {
 		if p.ineffectiveCounts[site]++; backoff.ShouldSkipCall(p.ineffectiveCounts[site], 0) {
 			p.HasSkippedSearch = true
