@@ -37,6 +37,9 @@ type Item struct {
 	Cases *secondcrash.CaseSet
 	// PassingCrashes encodes the domain of secondcrash.EvaluateContract. Each unit decodes all items, and needs few domains.
 	PassingCrashes []byte
+	// DefersConfirmation makes the item only name its failures, in another item. Parts of the pairs run side by side and
+	// usually fail alike, so each would reproduce what the first one shows for all.
+	DefersConfirmation bool
 	// FailingAssertions, unless nil, are those that an earlier item has found for Ranks. This one confirms them.
 	FailingAssertions []confirm.Assertion
 	// ExpectedWork is 0 for an item that should cost as much as the earlier ones.

@@ -34,7 +34,7 @@ func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.
 	}
 	item.PassingCrashes = codec.MustMarshal(table.Export([]guard.Guard{table.Or(failing...).Not()}))
 	for _, item.Ranks = range groups {
-		e.Items = append(e.Items, item)
+		e.Items, item.DefersConfirmation = append(e.Items, item), true
 	}
 }
 
@@ -56,7 +56,7 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		return nil
 	case pairs.HasDependentRanks:
 		e.Items = []Item{e.item}
-		e.Items[0].Ranks, e.Items[0].Cases = nil, nil
+		e.Items[0].Ranks, e.Items[0].Cases, e.Items[0].DefersConfirmation = nil, nil, false
 		return nil
 	case e.item.Latent != nil:
 		e.explainLatentPairs(pairs)
@@ -65,8 +65,9 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		return e.evaluateWithGuarantees()
 	}
 	suspects := e.addResult(pairs.Graph, pairs.Result)
-	for _, deferred := range pairs.DeferredCases {
+	for index, deferred := range pairs.DeferredCases {
 		part := e.item
+		part.DefersConfirmation = part.DefersConfirmation || index > 0
 		part.Ranks, part.Cases, part.ExpectedWork = deferred.Ranks, &deferred, options.WorkBudget
 		e.Items = append(e.Items, part)
 	}
@@ -75,8 +76,7 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		suspects[index].IsSecondCrash, suspects[index].Pairs = true, pairs
 		confirmation.FailingAssertions = append(confirmation.FailingAssertions, suspects[index].Assertion)
 	}
-	// Groups run side by side and usually fail alike. Each would reproduce what the first one shows for all.
-	if (e.item.Ranks != nil || e.item.Cases != nil) && e.item.FailingAssertions == nil && len(suspects) > 0 {
+	if confirmation.DefersConfirmation = false; e.item.DefersConfirmation && len(suspects) > 0 {
 		e.Items = append(e.Items, confirmation)
 		return nil
 	}
