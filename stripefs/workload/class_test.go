@@ -146,6 +146,34 @@ def run(io, rank):
 	testutil.ExpectKnownBug(t, "the 55 classes with one preemption take hundreds of executions", violation)
 }
 
+func TestShortRaceOfThreeRanksNeedsFewClasses(t *testing.T) {
+	testutil.SkipLongTest(t)
+	const source = `ranks = 3
+def setup(io):
+    io.mkdir("/a")
+    io.mkdir("/b")
+def run(io, rank):
+    if rank == 0:
+        io.attempt(io.unlink, "/a/x")
+        io.attempt(io.unlink, "/a/x")
+        io.create("/b/x")
+    if rank == 1:
+        if not io.exists("/b/x"):
+            io.mark("absent")
+        io.attempt(io.rename, "/b/x", "/a/x")
+        io.attempt(io.write, io.create("/b/x"), 0, "1")
+    if rank == 2:
+        io.attempt(io.write, io.create("/a/x"), 0, "2")
+        io.attempt(io.write, io.create("/b/x"), 0, "2")
+`
+	const budgetedExecutionCount = 1500 // The default run budget evaluates about as many.
+	var violation error
+	if result := searchScript(t, source, budgetedExecutionCount, stripefs.DescribeRequest); !result.IsComplete {
+		violation = fmt.Errorf("the bound is %+v after %d classes", result.Bound, result.classCount)
+	}
+	testutil.ExpectKnownBug(t, "each order of the requests on two names is a class", violation)
+}
+
 const randomScriptFormat = `ranks = 2
 def setup(io):
     io.mkdir("/d")

@@ -52,10 +52,8 @@ func (e *explainer) assumeSync(layer task.Layer, lost persistence.Node, class gu
 	})
 	var implications []guard.Guard
 	for _, deadline := range slices.Sorted(maps.Keys(forced)) {
-		implications = append(
-			implications,
-			e.table.Or(e.table.NewLiteral(e.graph.GetEventNode(deadline)).Not(), e.table.And(forced[deadline]...)),
-		)
+		hasPassed := e.table.NewLiteral(e.graph.GetEventNode(deadline))
+		implications = append(implications, e.table.Or(hasPassed.Not(), e.table.And(forced[deadline]...)))
 	}
 	return e.table.And(implications...)
 }

@@ -20,11 +20,7 @@ const remainderStepBudget = 10_000
 // remains, it adds that part's ordering to c. One failure of a check can come from unrelated mistakes, so
 // an application's ordering with another ID becomes a cause of its own. It returns the guards of those.
 func (e *explainer) explainRemainder(
-	c *cause,
-	leaves []explore.Leaf,
-	leaf explore.Leaf,
-	ordering finding.Cause,
-	class, fails guard.Guard,
+	c *cause, leaves []explore.Leaf, leaf explore.Leaf, ordering finding.Cause, class, fails guard.Guard,
 ) guard.Guard {
 	g, layer, others, remaining := e.graph, leaf.Failure.Layer, guard.False, fails
 	var atomicNodes []persistence.Node
@@ -140,17 +136,8 @@ func (e *explainer) buildCauseGuard(x finding.Example) guard.Guard {
 func (e *explainer) buildEdges(layer task.Layer, before, after persistence.Node, class guard.Guard) guard.Guard {
 	g := e.graph
 	earlier, later := []guard.Guard{e.table.NewLiteral(before)}, []guard.Guard{e.table.NewLiteral(after)}
-	beforeSites, afterSites, deadline := finding.GetSites(
-		e.graph,
-		layer,
-		before,
-	), finding.GetSites(
-		e.graph,
-		layer,
-		after,
-	), g.GetEvent(
-		max(before, after),
-	)
+	beforeSites, afterSites := finding.GetSites(g, layer, before), finding.GetSites(g, layer, after)
+	deadline := g.GetEvent(max(before, after))
 	getCall := func(node persistence.Node) int32 { return g.Trace.Events[g.GetEvent(node)].Call }
 	e.table.VisitLiterals(class, func(node persistence.Node, isIn bool) {
 		switch {

@@ -59,15 +59,7 @@ func findCause(table *guard.Table, assertion Assertion, failing guard.Guard, mod
 	g := table.GetGraph()
 	fails := func(set persistence.Set) bool { return table.Evaluate(failing, set) }
 	witness, found := finding.Explain(g, closeCube(g, model), fails)
-	pending, trigger := finding.GetCall(
-		g,
-		task.Application,
-		found.First,
-	), finding.GetCall(
-		g,
-		task.Application,
-		found.Second,
-	)
+	pending, trigger := finding.GetCall(g, task.Application, found.First), finding.GetCall(g, task.Application, found.Second)
 	if found.Kind == report.Atomicity {
 		pending, trigger = trigger, pending
 	}
@@ -172,10 +164,8 @@ func excludeCauses(
 		for _, node := range nodes {
 			isForced[node] = hasPassed[index]
 		}
-		conditions = append(
-			conditions,
-			table.Or(hasPassed[index].Not(), table.And(listLiterals(table, guard.Cube{In: nodes})...)),
-		)
+		hasPersisted := table.And(listLiterals(table, guard.Cube{In: nodes})...)
+		conditions = append(conditions, table.Or(hasPassed[index].Not(), hasPersisted))
 	}
 	for _, tail := range tails { // On real servers, the length of a sector is a change of the write that extends it.
 		isExtended := guard.False

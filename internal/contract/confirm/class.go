@@ -90,14 +90,11 @@ func (x *classIndex) indexSteps() {
 		if last := lastSteps[current.Rank]; last >= 0 && x.Steps[last].Phase == current.Phase {
 			predecessors = []int{last}
 		}
-		x.predecessors, lastSteps[current.Rank] = append(
-			x.predecessors,
-			slices.Concat(predecessors, current.Predecessors),
-		), index
+		x.predecessors = append(x.predecessors, slices.Concat(predecessors, current.Predecessors))
+		lastSteps[current.Rank] = index
 		laterNode := noNode
-		if position, _ := slices.BinarySearch(recordedEvents[current.Rank], current.FirstEvent); position < len(
-			graphEvents[current.Rank],
-		) {
+		position, _ := slices.BinarySearch(recordedEvents[current.Rank], current.FirstEvent)
+		if position < len(graphEvents[current.Rank]) {
 			laterNode = x.graph.GetEventNode(graphEvents[current.Rank][position])
 		}
 		x.laterNodes = append(x.laterNodes, laterNode)
@@ -192,10 +189,7 @@ func (x *classIndex) locateMetadata(located *locatedChange, directoryIDs []uint6
 	located.locations = x.locateDirectories(directoryIDs)
 	located.isGuaranteed = x.placement.HasLocalChanges
 	for _, at := range located.locations {
-		index := slices.IndexFunc(
-			diskEvents,
-			func(event int32) bool { return int(t.Events[event].Process) == at.object.recordedServer },
-		)
+		index := slices.IndexFunc(diskEvents, func(event int32) bool { return int(t.Events[event].Process) == at.object.recordedServer })
 		if index < 0 {
 			located.isGuaranteed = false
 			continue

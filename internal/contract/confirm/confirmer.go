@@ -87,11 +87,7 @@ func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error)
 }
 
 // resolveModel refutes model or finds a new cause, and otherwise returns an open cube that includes model.
-func (c *Confirmer) resolveModel(
-	suspect Suspect,
-	model guard.Cube,
-	lacksCauses guard.Guard,
-) (open guard.Guard, err error) {
+func (c *Confirmer) resolveModel(suspect Suspect, model guard.Cube, lacksCauses guard.Guard) (open guard.Guard, err error) {
 	table := c.index.graph.Table
 	failing, solver := table.Or(suspect.Guards...), table.NewSolver()
 	// Most literals of an implicant only say how the check has passed its earlier steps.

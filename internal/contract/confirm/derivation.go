@@ -24,10 +24,7 @@ const (
 // buildProblem returns the steps that the smallest crash of cube with syncs needs, and the index of each in x.Steps.
 // raisedSizes persist too.
 func (x *classIndex) buildProblem(
-	cube guard.Cube,
-	syncs []lengthSync,
-	model serverModel,
-	raisedSizes ...locatedChange,
+	cube guard.Cube, syncs []lengthSync, model serverModel, raisedSizes ...locatedChange,
 ) (p *problem, stepIndexes []int) {
 	for _, added := range syncs {
 		for _, call := range []int32{added.sync, x.Steps[added.writeStep].Call} {
@@ -170,11 +167,7 @@ func (x *classIndex) isRefuted(cube guard.Cube) bool {
 }
 
 // derivePlan returns an execution in which servers that follow model have cube, and then restartChanges.
-func (x *classIndex) derivePlan(
-	cube guard.Cube,
-	restartChanges []secondcrash.Change,
-	model serverModel,
-) (plan Plan, isFound bool) {
+func (x *classIndex) derivePlan(cube guard.Cube, restartChanges []secondcrash.Change, model serverModel) (plan Plan, isFound bool) {
 	syncs, _ := x.selectLengthSyncs(cube, model)
 	p, stepIndexes := x.buildProblem(cube, syncs, model)
 	x.addRestart(p, restartChanges, model)

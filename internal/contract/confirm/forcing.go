@@ -98,10 +98,7 @@ func (p *problem) findDescendants(ancestorIndex int) []bool {
 	isDescendant := make([]bool, len(p.steps))
 	isDescendant[ancestorIndex] = true
 	for index := ancestorIndex + 1; index < len(p.steps); index++ {
-		isDescendant[index] = slices.ContainsFunc(
-			p.steps[index].predecessors,
-			func(earlier int) bool { return isDescendant[earlier] },
-		)
+		isDescendant[index] = slices.ContainsFunc(p.steps[index].predecessors, func(earlier int) bool { return isDescendant[earlier] })
 	}
 	return isDescendant
 }

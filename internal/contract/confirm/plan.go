@@ -19,12 +19,7 @@ type Plan struct {
 }
 
 // RecordPlan returns the execution of class that plan selects.
-func RecordPlan(
-	ctx context.Context,
-	classRecorder *recorder.ClassRecorder,
-	class *recorder.Class,
-	plan Plan,
-) (*trace.Trace, error) {
+func RecordPlan(ctx context.Context, classRecorder *recorder.ClassRecorder, class *recorder.Class, plan Plan) (*trace.Trace, error) {
 	positions := make([]int, len(class.Steps))
 	for index := range positions {
 		positions[index] = len(plan.StepOrder) + index

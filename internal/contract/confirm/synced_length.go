@@ -20,11 +20,7 @@ type lengthSync struct {
 
 // listLengthSyncs returns the alternatives under which c can survive in a crash of cube. isNeeded is false if the setup
 // has synced a sufficient length. writeIndex is the call of c.
-func (x *classIndex) listLengthSyncs(
-	cube guard.Cube,
-	writeIndex int,
-	c locatedChange,
-) (alternatives []lengthSync, isNeeded bool) {
+func (x *classIndex) listLengthSyncs(cube guard.Cube, writeIndex int, c locatedChange) (alternatives []lengthSync, isNeeded bool) {
 	var writeSteps []int
 	var syncs []int32
 	isNeeded, truncateStep := true, -1

@@ -113,7 +113,8 @@ func (u *classUnit) storeExploration(table *guard.Table, classes explore.Result,
 	}
 	explored := shardResult{Exploration: classes.Export(table), Samples: samples}
 	execution := u.graph.Trace.Execution
-	stored := storedExploration{u.getExploredSpec(), initialBudget, explored, execution.IsDeferred() || execution.HasSelectionLimit()}
+	mayBeReplaced := execution.IsDeferred() || execution.HasDeferredRaces() || execution.HasSelectionLimit()
+	stored := storedExploration{u.getExploredSpec(), initialBudget, explored, mayBeReplaced}
 	hash, err := u.environment.PutBlob(u.ctx, encodeContinuation([]storedExploration{stored}))
 	u.summary.Merge(report.Summary{Artifacts: map[string]string{explorationArtifact: hash.String()}})
 	return err

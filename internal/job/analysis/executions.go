@@ -3,10 +3,7 @@ package analysis
 import (
 	"cmp"
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
@@ -64,13 +61,13 @@ func listStoredExecutionUnits(traceHash digest.Hash, stored recording.StoredTrac
 // executionEnvironment serves the trace file of one execution, which is not a stored blob.
 type executionEnvironment struct {
 	job.Environment
-	hash    digest.Hash
-	getPath func() (string, error)
+	hash digest.Hash
+	path string
 }
 
 func (e executionEnvironment) GetBlobPath(ctx context.Context, hash digest.Hash) (string, error) {
 	if hash == e.hash {
-		return e.getPath()
+		return e.path, nil
 	}
 	return e.Environment.GetBlobPath(ctx, hash)
 }
@@ -81,24 +78,8 @@ func OpenExecution(ctx context.Context, spec job.Spec, environment job.Environme
 	if err != nil {
 		return spec, nil, err
 	}
-	executionPath := trace.GetExecutionPath(tracePath, index)
-	header, err := trace.ReadHeader(executionPath)
-	if err != nil {
-		return spec, nil, err
-	}
-	if !header.IsVersion1 && !header.IsVersion2 {
-		spec.Trace, spec.Execution = digest.HashBytes([]byte(trace.GetExecutionPath(spec.Trace.String(), index))), index
-		return spec, executionEnvironment{environment, spec.Trace, func() (string, error) { return executionPath, nil }}, nil
-	}
-	// The target of an older trace reads only whole files.
-	content, err := trace.ReadExecutionFile(tracePath, index)
-	if err != nil {
-		return spec, nil, err
-	}
-	spec.Trace, spec.Execution = digest.HashBytes(content), index
-	path := filepath.Join(environment.GetScratchDirectory(), spec.Trace.String())
-	writeFile := sync.OnceValues(func() (string, error) { return path, os.WriteFile(path, content, 0o644) })
-	return spec, executionEnvironment{environment, spec.Trace, writeFile}, nil
+	spec.Trace, spec.Execution = digest.HashBytes([]byte(trace.GetExecutionPath(spec.Trace.String(), index))), index
+	return spec, executionEnvironment{environment, spec.Trace, trace.GetExecutionPath(tracePath, index)}, nil
 }
 
 func executeExecutionUnit(

@@ -102,7 +102,8 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 	case request.SelectsConcurrently:
 		result.Children = listExecutionUnits(hash, 1)
 	default:
-		result.Children = listDeferredUnits(selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication})
+		arguments := selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication}
+		result.Children = append([]job.Unit{selectionKind.NewUnit(arguments, hash)}, listExecutionUnits(hash, 1)...)
 	}
 	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
 }

@@ -22,7 +22,7 @@ func TestTrialComparesTheDataOfALargeWrite(t *testing.T) {
 		return path
 	}
 	originalPath := writeTrace(1)
-	u := &fixUnit{ctx: t.Context(), environment: executionEnvironment{getPath: func() (string, error) { return originalPath, nil }}}
+	u := &fixUnit{ctx: t.Context(), environment: executionEnvironment{path: originalPath}}
 	for value, isExpected := range map[byte]bool{1: true, 2: false} {
 		if isUnchanged, err := u.compareEffects(writeTrace(value)); isUnchanged != isExpected || err != nil {
 			t.Errorf("compareEffects for the value %d = %t, %v; expected %t", value, isUnchanged, err, isExpected)

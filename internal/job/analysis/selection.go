@@ -44,11 +44,6 @@ type selectionOutput struct {
 	Data []byte
 }
 
-// listDeferredUnits returns the first units of a trace whose first execution is deferred, and which explores no other.
-func listDeferredUnits(arguments selectionArguments) []job.Unit {
-	return append([]job.Unit{selectionKind.NewUnit(arguments, arguments.Trace)}, listExecutionUnits(arguments.Trace, 1)...)
-}
-
 // listRaceUnits returns the unit that judges the deferred races of first, if it has any. traceHash is that of its trace.
 func listRaceUnits(traceHash digest.Hash, first sdktrace.Execution) []job.Unit {
 	if !first.HasDeferredRaces() {
