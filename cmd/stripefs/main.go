@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/target"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/oracle"
@@ -21,6 +22,7 @@ import (
 const exitFailure = 2
 
 func main() {
+	pattern.LimitHeap(256 << 20)
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "stripefs:", err)
 		os.Exit(target.GetExitStatus(err, exitFailure))
