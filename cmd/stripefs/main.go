@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/target"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/stripefs/oracle"
@@ -22,7 +21,6 @@ import (
 const exitFailure = 2
 
 func main() {
-	pattern.LimitHeap(256 << 20)
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "stripefs:", err)
 		os.Exit(target.GetExitStatus(err, exitFailure))

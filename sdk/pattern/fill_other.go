@@ -3,5 +3,3 @@
 package pattern
 
 func fillVectors([]byte, uint64) int { return 0 }
-
-func getPagedStream(uint64, int, bool) []byte { return nil }

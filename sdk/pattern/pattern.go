@@ -9,8 +9,6 @@ package pattern
 import (
 	"bytes"
 	"encoding/binary"
-	"runtime"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -37,28 +35,11 @@ func Generate(label string, length int) []byte {
 // streams is indexed by the first counter.
 var streams heap.WeakCache[uint64]
 
-// minPagedLength is the length from which a stream counts toward heapByteCount, and may be paged.
-const minPagedLength = 32 << 10
-
-var heapLimit, heapByteCount atomic.Int64
-
-// LimitHeap makes GetStream generate its bytes on access, and retain only the latest, once its results occupy byteCount bytes.
-func LimitHeap(byteCount int64) { heapLimit.Store(byteCount) }
-
 // GetStream returns length immutable bytes of the stream, starting at the word of counter. It does not generate
 // those that are still in memory.
 func GetStream(counter uint64, length int) []byte {
-	if limit := heapLimit.Load(); limit > 0 && length >= minPagedLength {
-		if data := getPagedStream(counter, length, heapByteCount.Load() > limit); data != nil {
-			return data
-		}
-	}
 	return streams.GetBytes(counter, length, func() []byte {
 		data := heap.AllocateUninitialized(length)
-		if length >= minPagedLength {
-			heapByteCount.Add(int64(length))
-			runtime.AddCleanup(&data[0], func(length int64) { heapByteCount.Add(-length) }, int64(length))
-		}
 		heap.AdviseHugePages(data)
 		Fill(data, counter)
 		return data
