@@ -35,7 +35,7 @@ func TestQuickSuiteJudgesFaultBuilds(t *testing.T) {
 			result := runCheck(t, build, "--suite", suite.Quick, "--fail-fast")[0]
 			if build.Expected != mutants.Passed {
 				requireExpectedFinding(t, build, result.Findings)
-			} else if result.Status != report.Complete || len(result.Findings)+len(result.Unexplorable) > 0 {
+			} else if result.GetVerdict() != report.VerdictPassed {
 				t.Errorf("the job is %s with the findings %+v and the unexplorable states %+v, expected a pass",
 					result.Status, result.Findings, result.Unexplorable)
 			}
