@@ -146,7 +146,7 @@ func TestUnitsShareNoImageWhenServersCanBeListed(t *testing.T) {
 		testJob := newTestJob(g)
 		testJob.judge.passesAll = true
 		testJob.limits.stateCount, testJob.limits.localStateCount = 5000, 5000
-		imageCount, err := image.CountImages(g, 5000)
+		imageCount, err := image.CountNewImages(g, 5000, map[digest.Hash]struct{}{})
 		if err != nil {
 			t.Fatal(err)
 		}

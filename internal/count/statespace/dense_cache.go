@@ -35,7 +35,7 @@ const maxCacheBytes = 512 << 20
 type cacheEntry struct {
 	key            hashKey
 	offset         uint32 // 0 in an unused entry.
-	length         int32  // Negative if the count is.
+	length         int32  // Negative if the count is, as a sum over a factor graph can be.
 	cost, hitCount uint32
 }
 

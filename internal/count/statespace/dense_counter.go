@@ -68,10 +68,10 @@ func (c *counter) listStrategies(s subproblem) (strategies []strategy, shifts [s
 	if c.strategy != maximizeGain || len(s.terms) == 0 {
 		return []strategy{c.strategy}, shifts
 	}
-	strategies = []strategy{splitCubes, followSeparators, bisectSupport, finishTerm, followExecution}
+	strategies = []strategy{maximizeGain, followSeparators, bisectSupport, finishTerm, followExecution}
 	shifts = [strategyCount]int{followSeparators: 3, finishTerm: 2, followExecution: 3}
 	if c.isFirstSlice { // Where followSeparators finishes at all, it needs little work.
-		strategies[0], shifts[followSeparators], shifts[bisectSupport], shifts[followExecution] = maximizeGain, 1, 1, 1
+		shifts[followSeparators], shifts[bisectSupport], shifts[followExecution] = 1, 1, 1
 	}
 	if slices.ContainsFunc(s.terms, func(t *term) bool { return t.depth >= minScanDepth }) {
 		strategies = append(strategies, followFormula)
@@ -293,9 +293,6 @@ func (c *counter) countComponent(s subproblem, size, depth int) *big.Int {
 		return nil
 	}
 	s = c.prepareBranches(s, size)
-	if cube := c.selectCube(s); cube != nil {
-		return c.countByCube(s, cube, depth)
-	}
 	pivot := c.selectPivot(s)
 	sum := c.getFrame(depth).sum.SetUint64(0)
 	for _, value := range [2]bool{true, false} {
@@ -325,7 +322,7 @@ func (c *counter) prepareBranches(s subproblem, size int) subproblem {
 // compactionPercentages holds the share of its poset at which a subproblem gets one of its own. Merging early gives
 // better gains, but each new poset needs new separators.
 var compactionPercentages = [strategyCount]int{
-	maximizeGain: 83, followSeparators: 33, followExecution: 33, followFormula: 33, finishTerm: 83, bisectSupport: 83, splitCubes: 83,
+	maximizeGain: 83, followSeparators: 33, followExecution: 33, followFormula: 33, finishTerm: 83, bisectSupport: 83,
 }
 
 const (

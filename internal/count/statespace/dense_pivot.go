@@ -25,8 +25,6 @@ const (
 	finishTerm
 	// bisectSupport counts only the elements of terms as gains. It decides the chains that the roots of several ranks share.
 	bisectSupport
-	// splitCubes is maximizeGain until no order crosses servers, and then branches on whole cubes that span several.
-	splitCubes
 	strategyCount
 )
 
@@ -80,7 +78,7 @@ func (c *counter) selectPivot(s subproblem) literal {
 	eligible := present
 	if c.strategy == finishTerm && len(s.terms) > 0 {
 		c.budget.addWork(scanTermCost, 2*len(s.terms), p.wordCount)
-		eligible = slices.MinFunc(s.terms, compareSupportSizes).support
+		eligible = slices.MinFunc(s.terms, func(a, b *term) int { return a.support.CountNodes() - b.support.CountNodes() }).support
 	}
 	countsSupport := c.strategy == bisectSupport && len(s.terms) > 0
 	if countsSupport {

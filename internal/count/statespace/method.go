@@ -11,10 +11,6 @@ type Method int
 const (
 	// SearchPoset branches on elements, with several heuristics in turn. It is the method of Count and of a Batch.
 	SearchPoset Method = iota
-	// BisectSupport is SearchPoset with one heuristic, which decides the chains that several roots share.
-	BisectSupport
-	// SplitCubes is SearchPoset with inclusion and exclusion on the cubes that span several servers.
-	SplitCubes
 	// SearchFactors sums out what is private to each file, and searches the positions in the chains that files share.
 	SearchFactors
 	// CompileDiagram builds one decision diagram of all states. It suits a check that compares all ranks.
@@ -28,7 +24,7 @@ func (s *Space) CountByMethod(selection Selection, method Method, budget *WorkBu
 
 func (s *Space) newMethodSolver(method Method, budget *WorkBudget) *solver {
 	solver := s.newSolver(budget)
-	solver.method, solver.strategy = method, map[Method]strategy{BisectSupport: bisectSupport, SplitCubes: splitCubes}[method]
+	solver.method = method
 	return solver
 }
 
@@ -48,7 +44,7 @@ type portfolio struct {
 const portfolioTurnCount = 50
 
 func (s *Space) newPortfolio() *portfolio {
-	p := &portfolio{s, []Method{SearchPoset, SearchFactors, CompileDiagram, BisectSupport, SplitCubes}}
+	p := &portfolio{s, []Method{SearchPoset, SearchFactors, CompileDiagram}}
 	if s.SelectMethod() == CompileDiagram { // No other method finishes a hard count where it is likely.
 		p.moveToFront(CompileDiagram)
 	}

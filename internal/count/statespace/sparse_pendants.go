@@ -19,7 +19,9 @@ import (
 func (p *problem) foldPendants(budget *WorkBudget) *problem {
 	budget.addPasses(foldPassCount, p)
 	successors, modules := p.predecessors.transposeEdges(), slices.Clone(p.modules)
-	hasOnePredecessor := func(vertex int32) bool { return modules[vertex] != nil && len(p.predecessors.getNeighbors(vertex)) == 1 }
+	hasOnePredecessor := func(vertex int32) bool {
+		return modules[vertex] != nil && len(p.predecessors.getNeighbors(vertex)) == 1
+	}
 	// bottoms holds the vertex whose predecessors each one has, or noVertex for a removed one.
 	bottoms, isFolded := newDisjointSets(len(modules)), false
 	for lower := range p.getVertexCount() {

@@ -19,9 +19,7 @@ type attemptTask struct {
 	Budget int64 `json:"budget"`
 }
 
-var attemptMethods = []statespace.Method{
-	statespace.SearchPoset, statespace.SearchFactors, statespace.CompileDiagram, statespace.BisectSupport, statespace.SplitCubes,
-}
+var attemptMethods = []statespace.Method{statespace.SearchPoset, statespace.SearchFactors, statespace.CompileDiagram}
 
 // listUncounted returns the numbers of terms above countedTerms at which a category ends.
 func (l *layout) listUncounted(countedTerms int) []int {

@@ -123,13 +123,8 @@ func (i *Image) GetDisks() []disk.Disk {
 	return disks
 }
 
-// CountImages returns the number of distinct images of g. It returns an error if g has more than
-// stateLimit states, before it hashes any.
-func CountImages(g *persistence.Graph, stateLimit int) (int, error) {
-	return CountNewImages(g, stateLimit, map[digest.Hash]struct{}{})
-}
-
-// CountNewImages is CountImages for the images that are not in hashes, and adds them to it.
+// CountNewImages returns the number of distinct images of g that are not in hashes, and adds them to it. It returns an error
+// if g has more than stateLimit states, before it hashes any.
 func CountNewImages(g *persistence.Graph, stateLimit int, hashes map[digest.Hash]struct{}) (int, error) {
 	stateCount := 0
 	for range g.EnumerateStates() {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -45,7 +46,7 @@ func TestVectorsMatchIndependentCounts(t *testing.T) {
 		for range graph.EnumerateStates() {
 			stateCount++
 		}
-		imageCount, err := image.CountImages(graph, stateCount)
+		imageCount, err := image.CountNewImages(graph, stateCount, map[digest.Hash]struct{}{})
 		if err != nil || strconv.Itoa(stateCount) != expected.States || strconv.Itoa(imageCount) != expected.Images {
 			t.Errorf("%s: %d states, %d images, error %v; expected %+v", name, stateCount, imageCount, err, expected)
 		}
@@ -57,7 +58,7 @@ func TestVectorsMatchIndependentCounts(t *testing.T) {
 }
 
 func TestCountImagesRefusesLargeTrace(t *testing.T) {
-	if count, err := image.CountImages(readVector(t, "large200.jsonl"), 1000); err == nil {
-		t.Errorf("CountImages returned %d, expected an error about the limit", count)
+	if count, err := image.CountNewImages(readVector(t, "large200.jsonl"), 1000, map[digest.Hash]struct{}{}); err == nil {
+		t.Errorf("CountNewImages returned %d, expected an error about the limit", count)
 	}
 }

@@ -149,7 +149,7 @@ func TestDamagedFilesAreRejected(t *testing.T) {
 		}
 		flipped := slices.Clone(content)
 		flipped[index] ^= 1 << (index % 8)
-		if _, err := DecodeHeader(flipped); err == nil || index >= len(magic) && !strings.Contains(err.Error(), "corrupt") {
+		if _, err := openContent(flipped); err == nil || index >= len(magic) && !strings.Contains(err.Error(), "corrupt") {
 			t.Fatalf("a flipped bit in byte %d gave the error %v", index, err)
 		}
 	}

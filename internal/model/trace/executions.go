@@ -57,15 +57,6 @@ func decodeTrace(content []byte, needsData bool, payloadLimit int) (*Trace, erro
 	return c.decodeFirstExecution(&payloadDecoder{needsData: needsData, remainingBytes: payloadLimit})
 }
 
-// DecodeHeader verifies the checksums of a binary trace and returns its header.
-func DecodeHeader(content []byte) (Header, error) {
-	c, err := openContent(content)
-	if err != nil {
-		return Header{}, err
-	}
-	return c.header, nil
-}
-
 func openContent(content []byte) (*container, error) {
 	c, err := openContainer(bytes.NewReader(content), int64(len(content)))
 	if err != nil {
