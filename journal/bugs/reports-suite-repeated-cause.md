@@ -8,6 +8,4 @@
 - **Cost:** on 282 sampled workloads, four mutants took 62, 74, 56 and 127 core-seconds instead of 72, 67, 49 and 52 (one run each, on a loaded machine). The last fails nearly
   every workload. Three kept their findings, and one gained that of a second crash on such a model. A passing suite does the same work as before.
 - **Also:** `TestSamplesOfEverySuiteFamilyCanBeRecorded` is no longer parallel. Its in-process recorder took the `time.AfterFunc` of another test's process pool for a server's.
-- **Open:** a restart scenario that fails beside another finding still gives `UNKNOWN`; see review-scenarios-after-a-finding.md.
-  `TestScenarioThatFailsBesideAFindingHasAVerdict` is expected to fail.
 - **Test:** `TestSuiteCountsWorkloadsThatRepeatACause`.

@@ -54,7 +54,7 @@ func (d Definition) getOracle() judge.Oracle {
 			d.declareSystem(g.Trace)
 			request := protocol.LifecycleRequest{RunBudget: g.Trace.Workload.RunBudget}
 			searched, err := lifecycle.NewRunner(g, program).Search(request, features)
-			return searched.Findings, searched.Limits, err
+			return append(searched.Findings, searched.Damage...), searched.Limits, err
 		},
 		SearchSecondCrashes: func(g *persistence.Graph, program task.Program, ranks []int) ([]report.Finding, explore.Work, error) {
 			return d.newRunner(g, program).SearchSecondCrashes(ranks, max(g.Trace.Workload.RunBudget, explore.DefaultRunBudget))

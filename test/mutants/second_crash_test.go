@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -205,16 +206,24 @@ def check(io):
 func TestFindingsOfAStrongerContractHideNoScenario(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	hasSkippedScenario := func(flags ...string) bool {
+	listAssumptions := func(flags ...string) (assumptions []string) {
 		flags = append(flags, "--contract", "strict", "--executions", "1", "--skip-fix-tests", filepath.Join(workloadDirectory, lifecycleFiles))
-		return runCheck(t, exitFailed, flags...)[0].Coverage.HasKind(report.SkippedScenarios)
+		result := runCheck(t, exitFailed, flags...)[0]
+		if !result.IsFullyEvaluated() {
+			t.Errorf("%v: the job has the limits %v, expected none", flags, result.Unexplorable)
+		}
+		for _, found := range result.Findings {
+			assumptions = append(assumptions, found.Assumptions...)
+		}
+		return assumptions
 	}
-	if hasSkippedScenario() {
-		t.Error("a scenario of the unmodified build has no verdict")
-	}
+	accepted := listAssumptions()
+	t.Log(accepted)
 	for _, name := range []string{"recovery-without-first-sync", "peak-size-not-loaded"} {
-		if !hasSkippedScenario("--target", buildMutant(t, name)) {
-			t.Errorf("%s: all scenarios have a verdict, so the job can be accepted", name)
+		assumptions := listAssumptions("--target", buildMutant(t, name))
+		t.Log(assumptions)
+		if assumption.NewRules(accepted...).ImpliesAll(assumptions) {
+			t.Errorf("%s: the rules of the unmodified build accept %q", name, assumptions)
 		}
 	}
 }

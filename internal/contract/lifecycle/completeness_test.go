@@ -196,25 +196,6 @@ def run(io, rank):
 	}
 }
 
-func TestScenariosContinueAfterAFindingOfTheirLayer(t *testing.T) {
-	newScenario := func(name, damage string) task.Scenario {
-		run := func(task.Restart) (*trace.Trace, error) { return nil, &task.Failure{Damage: damage} }
-		return task.Scenario{Name: name, Layer: task.Filesystem, Run: run}
-	}
-	for _, test := range []struct {
-		failedLayer              task.Layer
-		secondDamage             string
-		findingCount, limitCount int
-	}{{task.Filesystem, "unusable", 0, 2}, {"", "unusable", 1, 0}, {"", "unreadable", 1, 1}} {
-		graph, program := recordScript(t, fmt.Sprintf(moveSource, 1, 0, 10))
-		program.Scenarios = []task.Scenario{newScenario("first", "unusable"), newScenario("second", test.secondDamage)}
-		result := testutil.RequireValue(NewRunner(graph, program).Search(protocol.LifecycleRequest{FailedLayer: test.failedLayer}, Features{}))(t)
-		if len(result.Findings) != test.findingCount || len(result.Limits) != test.limitCount {
-			t.Errorf("%+v: got %d findings and the limits %v", test, len(result.Findings), result.Limits)
-		}
-	}
-}
-
 func TestRestartWhoseDataDependsOnSeveralLossesDoesNotPass(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each script has over a hundred restarts")

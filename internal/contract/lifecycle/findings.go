@@ -31,21 +31,31 @@ func (s *search) hasFinding(id string) bool {
 }
 
 // admitFailure reports whether found, a failure of scenario after crash, can be a finding of its own. One bug shows in many
-// scenarios, so crash is unexplorable instead if an earlier finding may be the cause, and is not known to be.
+// scenarios, so a failure of a built-in one only adds its assumptions to an earlier finding that may be the cause. If it is a
+// second bug, the rules of the first then do not accept that finding.
 func (s *search) admitFailure(crash persistence.Set, scenario *scenarioView, found report.Finding) bool {
-	limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
-	if s.followsFinding(*scenario.Scenario) {
-		isCause := func(known report.Finding) bool { return finding.RepeatsCause(known, found) }
-		if !scenario.HasWeakerContract && slices.ContainsFunc(s.firstFindings, isCause) || slices.ContainsFunc(s.result.Findings, isCause) {
-			return false
+	if !s.followsFinding(*scenario.Scenario) {
+		if scenario.Layer.GetIndex() > s.layerLimit {
+			limit := task.LimitError{Reason: "a restart fails, perhaps because of a finding in a lower layer", Source: scenario.Name}
+			s.addLimit(limit, s.table.NewSingleton(crash))
 		}
-		limit.Reason = "a restart fails, perhaps because of another finding"
-		// The state of crash may be that of a witness, and so count as failed.
-		s.addSkippedScenario("restart scenarios that fail, and have no verdict until the findings are fixed", 0, scenario.Scenario)
-	} else if scenario.Layer.GetIndex() <= s.layerLimit {
+		return scenario.Layer.GetIndex() <= s.layerLimit
+	}
+	isCause := func(known report.Finding) bool { return finding.RepeatsCause(known, found) }
+	if !scenario.HasWeakerContract && slices.ContainsFunc(s.firstFindings, isCause) || slices.ContainsFunc(s.result.Findings, isCause) {
+		return false
+	}
+	known := slices.Concat(s.firstFindings, s.result.Findings)
+	index := slices.IndexFunc(known, func(other report.Finding) bool { return task.Layer(other.Layer).GetIndex() == s.layerLimit })
+	if index < 0 {
 		return true
 	}
-	s.addLimit(limit, s.table.NewSingleton(crash))
+	entry := report.CoverageEntry{Kind: report.SecondCrashes, Items: []string{scenario.Name}}
+	if entry.Text = "restart scenarios that fail too, perhaps because of a finding"; slices.Contains(found.Assumptions, assumption.None) {
+		entry.Kind = report.SkippedScenarios // No rule tells a baseline with this failure from one without it.
+	}
+	s.summary.AddCoverage(entry)
+	s.consequences = append(s.consequences, report.Finding{ID: known[index].ID, CauseID: found.GetCauseID(), Assumptions: found.Assumptions})
 	return false
 }
 
@@ -72,7 +82,7 @@ func (s *search) explainFailure(
 
 // addScenarioFinding reports a scenario that fails without a second crash.
 func (s *search) addScenarioFinding(crash persistence.Set, scenario *scenarioView, failure task.Failure) {
-	var found report.Finding
+	found := report.Finding{Assumptions: []string{assumption.None}}
 	site := cmp.Or(failure.Site, recorder.GetFunctionSite(scenario.Run))
 	finding.AttributeToSite(&found, task.Failure{Layer: failure.Layer, Damage: failure.Damage, Site: site})
 	if !s.admitFailure(crash, scenario, found) {

@@ -44,8 +44,10 @@ type search struct {
 	layerLimit int
 	// firstFindings are those of the first crashes.
 	firstFindings []report.Finding
-	runBudget     int64
-	table         *guard.Table
+	// consequences are the failures that add their assumptions to the finding with their ID.
+	consequences []report.Finding
+	runBudget    int64
+	table        *guard.Table
 	// secondFailures holds the secondTrace.failures of all restarts.
 	secondFailures []task.Failure
 	// pairWork is the work of all evaluations of pairs.
@@ -105,6 +107,7 @@ func (r *Runner) Search(request protocol.LifecycleRequest, features Features) (p
 	if !s.isSpeculative {
 		s.result.Progress = protocol.LifecycleProgress{}
 	}
+	s.result.Damage = append(s.result.Damage, s.consequences...)
 	var roots []guard.Guard
 	s.result.Limits = slices.SortedFunc(maps.Keys(s.limits), task.CompareLimits)
 	for _, limit := range s.result.Limits {
@@ -250,10 +253,6 @@ func (s *search) addCoverage(text string, count int64, item string) {
 		entry.Items = []string{item}
 	}
 	s.summary.AddCoverage(entry)
-}
-
-func (s *search) addSkippedScenario(text string, count int64, scenario *task.Scenario) {
-	s.summary.AddCoverage(report.CoverageEntry{Kind: report.SkippedScenarios, Text: text, Count: count, Items: []string{scenario.Name}})
 }
 
 // addLimit makes the first crashes in class unexplorable, unless they fail.
