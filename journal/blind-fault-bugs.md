@@ -51,5 +51,40 @@ Of five bugs by another run of the model that had not read the search, the quick
 `rmdir-retry-skips-sync`, again for lack of a workload: the search found each on the first script with those calls. `overlapping-writes` and
 `move-out-and-remove` now cover both families, for about 10 core-seconds.
 
-A workload per miss does not converge: the three sets lost 5 of 20, 2 of 5 and 2 of 5. The suite without faults has 2,200 seeded sequences
-beside its enumeration, and the fault stage has none. It can afford them only once executions share their prefixes.
+A workload per miss does not converge: the three sets lost 5 of 20, 2 of 5 and 2 of 5.
+
+## Samples of faults on generated workloads
+
+Six of the nine misses have one shape. The fault acts on what one call has left in memory (an unsynced write, a trim, a move, a lock), and only a later or a concurrent
+call on the same object shows it. The suite now generates such calls: sequences, races of two ranks, removals and checkpoints.
+
+| option | result |
+|---|---|
+| every fault of every pair of calls | about 10 core-seconds per race, and 1,890 races. Only the full suite does that |
+| 16 random faults of each of 1,800 workloads | 550 core-seconds. It missed `rmdir-retry-skips-sync` |
+| **8 faults of each, mostly in code that the unit's earlier workloads have not reached; smaller setups** | 2,600 workloads in 285 core-seconds, and all six are found without their scripts |
+| a first stage that plans the faults from all baselines | not built. It needs a join and a blob per unit for the same preference |
+| a second fault in one execution | not built. It is outside the promise, so a correct design may fail: stripefs refuses to serve once both metadata servers have restarted |
+
+| bug, without its script | workloads that find it |
+|---|---|
+| `write-verifier-unchecked`, `size-lock-not-restored` | 3 of the first 158 and 174 data races; with other seeds, 0 and 1 of 200 |
+| `late-activation-trims`, `name-locks-not-restored` | 2 of 400 races each |
+| `lost-write-tail-dropped` | 2 of 1,000 sequences |
+| `rmdir-retry-skips-sync` | 1 of 800 sequences, and none of 236 removals |
+
+With so few hits, another seed would miss one of the six, and their scripts cost 25 core-seconds together. So the scripts stay. What became redundant is
+their second run on the default model (65 core-seconds), and the second step of the checkpoint script with two ranks (25).
+
+The first run of the samples found two losses in stripefs itself, which every fault of all 116 earlier workloads had passed: see
+[bugs/faults-new-directory-forgotten.md](bugs/faults-new-directory-forgotten.md) and [bugs/faults-failed-sync-in-a-trim.md](bugs/faults-failed-sync-in-a-trim.md).
+
+The other three misses were code that no execution reached. A reading of stripefs for more of that found three kinds, each now with a seeded bug:
+
+| unreached | change |
+|---|---|
+| the last iteration of a retry loop | the retries of a failed disk call fail too, in a variant |
+| the error paths of a server's first activation | a script without `setup` makes its first request in `run` |
+| the error paths of `Restore` | a job of one rank begins with two, whose results must agree |
+
+A read of a lost write was tried as a fourth, and removed: the contract covers only synced data.

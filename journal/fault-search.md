@@ -44,16 +44,22 @@ table is a profile of 540 executions of 9 workloads, on one core.
 | explore only the cuts after the fault | 0.55 |
 | replay one whole image | 0.17 |
 
-Omitting the shared cuts would gain 3%, and was not built. The prefix of a recording cannot be shared: servers and ranks are Go
+Omitting the shared cuts should gain 3%. It was built later, and removed: the exploration fell from 17.3% to 15.9% of two profiles each,
+because a task has nearly as many paths after the fault alone. The prefix of a recording cannot be shared: servers and ranks are Go
 coroutines with arbitrary memory, and a Go process cannot fork. That would at most halve the time, since each fault has a suffix of its own.
 So the cost is quadratic in the length of a workload, and the suites use short ones. These reductions are exact:
 
 - Restarts with one image, and only the server's own disk calls between them, are one fault. A kill replaces a power loss with the same image.
-- Executions that differ only in the description of the fault, as `EIO` and `ENOSPC` often do, are evaluated once per unit.
+- Executions with the same calls and disk calls in the same happens-before order are evaluated once per unit, whatever their messages and faults. That is 41%
+  of those of the scripts, about 43% of those of the races, and 8% of those of the sampled sequences. A repetition saves a third of its time, and is still recorded.
 - Only the first execution of a unit with a given finding gets a job with witnesses and an audit. The others are counted in the target.
 
-The quick suite has 116 workloads with 22,876 faults. They took 224 core-seconds on a loaded machine
-(`go test ./test/mutants -run SurvivesEveryFault -fault-suite quick -v`).
+The rest of the profile is flat: servers 29%, ranks 19%, the recorder 9%, the exploration 19%, and a quarter of all is allocation. Coding messages through field offsets took the coder
+from 22% to 17%. A heap of 4, 12, 32 or 128 MiB between collections gave 364, 341, 314 and 320 core-seconds in simultaneous runs. A `fork` at the fault was rejected by an estimate: an execution
+takes 6 ms, and touches megabytes that the child would copy.
+
+A client that waits for a lock which nobody releases made 6,000 attempts in each such execution. Its backoff now grows with the wait, so a job on the client cache takes
+14 core-seconds instead of 26 (simultaneous runs).
 
 ## A second condition
 
