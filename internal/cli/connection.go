@@ -12,7 +12,6 @@ type connection struct {
 	*submit.Connection
 	// configFlag is the value of --config.
 	configFlag string
-	configPath string
 }
 
 // openCluster reads the configuration of a command that has called addConfigFlag.
@@ -25,7 +24,7 @@ func openCluster(command *cobra.Command) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{submit.NewConnection(credential), command.Flag("config").Value.String(), path}
+	c := &connection{submit.NewConnection(credential), command.Flag("config").Value.String()}
 	c.RetryTimeout, err = command.Flags().GetDuration("retry-timeout")
 	return c, err
 }

@@ -16,11 +16,10 @@ import (
 // explanation attributes failed states to a finding without shrinking each of them. It covers the
 // states that fail with its layer and damage, can have executed Trigger, and lack a node of Window.
 type explanation struct {
-	FindingID string     `json:"finding"`
-	Layer     task.Layer `json:"layer"`
-	Damage    string     `json:"damage"`
-	// Cause is nil in the units of a release that did not group causes.
-	Cause *finding.Cause `json:"cause,omitempty"`
+	FindingID string        `json:"finding"`
+	Layer     task.Layer    `json:"layer"`
+	Damage    string        `json:"damage"`
+	Cause     finding.Cause `json:"cause"`
 	// Trigger may be finding.NoNode, which all states have executed.
 	Trigger persistence.Node `json:"trigger"`
 	// Window is a half-open range of nodes. If it is empty, it restricts nothing.
@@ -62,7 +61,7 @@ func isSameCall(g *persistence.Graph, a, b persistence.Node) bool {
 
 // generalizeCause returns an explanation that covers state, whose failure was shrunk to witness and cause.
 func (e *Evaluator) generalizeCause(state persistence.Set, failure *task.Failure, witness persistence.Set, cause finding.Cause) *explanation {
-	x := &explanation{FindingID: finding.GetID(e.graph, *failure, cause), Layer: failure.Layer, Damage: failure.Damage, Cause: &cause}
+	x := &explanation{FindingID: finding.GetID(e.graph, *failure, cause), Layer: failure.Layer, Damage: failure.Damage, Cause: cause}
 	switch {
 	case cause.Kind != report.Atomicity:
 		x.Trigger, x.IsOneCall, x.Window = cause.Second, true, [2]persistence.Node{cause.First, cause.First + 1}

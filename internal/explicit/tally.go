@@ -80,11 +80,9 @@ func (t *tally) explainFailure(ctx context.Context, state persistence.Set, verdi
 
 // selectFindingID returns the ID of the confirmed finding that the cause of added belongs to, or else its own.
 func (t *tally) selectFindingID(added *explanation) string {
-	candidates := []finding.Candidate{{ID: added.FindingID, Layer: added.Layer, Cause: *added.Cause}}
+	candidates := []finding.Candidate{{ID: added.FindingID, Layer: added.Layer, Cause: added.Cause}}
 	for _, x := range t.explanations {
-		if x.Cause != nil {
-			candidates = append(candidates, finding.Candidate{ID: x.FindingID, Layer: x.Layer, Cause: *x.Cause, IsReported: true})
-		}
+		candidates = append(candidates, finding.Candidate{ID: x.FindingID, Layer: x.Layer, Cause: x.Cause, IsReported: true})
 	}
 	return finding.GroupCandidates(t.graph, candidates)[added.FindingID]
 }
@@ -126,10 +124,7 @@ func (t *tally) countVerdicts(verdicts iter.Seq2[persistence.Set, StateResult], 
 	t.summary.Merge(report.Summary{States: report.States{Passed: newCount(passedCount)}})
 	for key, failedCount := range failedCounts {
 		partial := report.Finding{ID: key.explanation.FindingID, FailedStates: newCount(failedCount)}
-		var examples []finding.Example
-		if cause := key.explanation.Cause; cause != nil {
-			examples = []finding.Example{{Cause: *cause}}
-		}
+		examples := []finding.Example{{Cause: key.explanation.Cause}}
 		partial.Files = finding.SelectFiles(t.graph, examples, []task.Failure{failures[key]}, t.persistNodes)
 		t.summary.Merge(report.Summary{States: report.States{Failed: partial.FailedStates}, Findings: report.Findings{partial}})
 	}

@@ -19,7 +19,7 @@ import (
 // Endpoint is one running server.
 type Endpoint struct {
 	Server
-	// Handler is the result of StartTracedServer, or a connection to it.
+	// Handler runs one encoded step of the server, in this process or over a connection.
 	Handler wire.Handler
 	// Disk is the server's disk. Record reads it at the end.
 	Disk disk.Disk

@@ -68,13 +68,6 @@ type stepOutput struct {
 	IsWaiting bool
 }
 
-// StartTracedServer starts a server on a traced view of local, and returns the handler that Record calls.
-// The server may use its disk only while it starts, and in the tasks of its wire.Host.
-func StartTracedServer[F ServerStarter](local disk.Disk, start F) (wire.Handler, error) {
-	server, err := startTracedServer(local, withClockCheck(convertServerStarter(start)))
-	return server.handleBorrowedStep, err
-}
-
 // tracedServer runs the steps of one server, and is its wire.Host.
 type tracedServer struct {
 	start   hostedStartFunction

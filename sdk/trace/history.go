@@ -19,8 +19,8 @@ type HistoryCall struct {
 	Site Site
 	// Path is the current path of the operand, or the label of a mark.
 	Path, NewPath string
-	// FileID identifies the operand across renames. RemovedID is that of the file that the call removes or replaces, or 0.
-	FileID, RemovedID int
+	// FileID identifies the operand across renames.
+	FileID int
 	// Offset is the position of write or sync_range, or the size of truncate. Length is that of sync_range.
 	Offset, Length int64
 	// Data is the argument of write, or the output of a mark.

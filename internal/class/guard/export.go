@@ -19,7 +19,7 @@ type Exported struct {
 func (t *Table) Export(roots []Guard) Exported {
 	var exported Exported
 	// The renumbered terms are cached as the results of a restriction are.
-	t.startRestriction(restrictionMode{}, 0)
+	t.startRestriction(0, 0)
 	c, next := &t.restrictions, Guard(2)
 	c.entries[0] = restriction{c.epoch, True}
 	var exportTerm func(f Guard) Guard

@@ -53,7 +53,7 @@ func TestRewritingUnderAssumptionsKeepsTheMeaning(t *testing.T) {
 		if solver.Assume(context) {
 			delete(results, "Assume")
 			results["Reduce"] = table.And(solver.Reduce(f.guard), context)
-			results["ComputeResidual"] = table.And(solver.ComputeResidual(f.guard), context)
+			results["Restrict"] = table.And(solver.Restrict(f.guard), context)
 			results["Minimize"] = table.And(table.Minimize(f.guard), context)
 		}
 		for name, result := range results {

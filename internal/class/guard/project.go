@@ -65,7 +65,7 @@ func (t *Table) projectFormula(f Guard, cache map[Guard]Guard, stepLimit int64) 
 
 // fixEvents replaces the event literals that isFixed selects by value.
 func (t *Table) fixEvents(f, value Guard, isFixed func(persistence.Node) bool) Guard {
-	t.startRestriction(restrictionMode{}, 0)
+	t.startRestriction(0, 0)
 	c := &t.restrictions
 	var fixTerm func(f Guard) Guard
 	fixTerm = func(f Guard) Guard {

@@ -88,7 +88,7 @@ func (r reducer) reduceTerm(f Guard, depth int) Guard {
 		clauses = make([]Guard, 0, len(pending))
 		isSubstituted := !isSaturated && (len(literals) > 0 || depth >= reduceDepthLimit-1)
 		if isSubstituted {
-			r.table.startRestriction(restrictionMode{}, r.stepLimit)
+			r.table.startRestriction(0, r.stepLimit)
 			for _, clause := range pending {
 				cache.entries[clause>>1] = restriction{cache.epoch, True.copySign(clause)} // It holds inside the other clauses.
 			}

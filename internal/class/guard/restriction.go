@@ -8,7 +8,8 @@ const restrictSizeLimit = 1 << 14
 // restrictionCache holds the results of substituteLiterals under one set of assumed literals, or those of another
 // traversal that maps terms to guards.
 type restrictionCache struct {
-	restrictionMode
+	// serial is that of the latest assumed literal, or 0 if no later call may use the results. Only Restrict sets it, and keeps atoms.
+	serial  uint64
 	epoch   uint32
 	entries []restriction // By term index.
 	// stack holds the new operands of the conjunctions that are being rebuilt.
@@ -17,44 +18,28 @@ type restrictionCache struct {
 	stepLimit int
 }
 
-type restrictionMode struct {
-	// serial is that of the latest assumed literal, or 0 if no later call may use the results.
-	serial     uint64
-	keepsAtoms bool
-}
-
 type restriction struct {
 	epoch  uint32
 	result Guard
 }
 
 // startRestriction precedes calls of substituteLiterals.
-func (t *Table) startRestriction(mode restrictionMode, stepLimit int) {
+func (t *Table) startRestriction(serial uint64, stepLimit int) {
 	c := &t.restrictions
-	if mode.serial == 0 || mode != c.restrictionMode {
+	if serial == 0 || serial != c.serial {
 		c.epoch++
 	}
-	if c.restrictionMode, c.stepLimit = mode, stepLimit; len(c.entries) < len(t.terms) || c.epoch == 0 {
+	if c.serial, c.stepLimit = serial, stepLimit; len(c.entries) < len(t.terms) || c.epoch == 0 {
 		c.entries, c.epoch = make([]restriction, cap(t.terms)), 1
 	}
 }
 
-// Restrict returns a formula that is equivalent to f under the assumptions, without the literals that they decide.
+// Restrict returns a formula that is equivalent to f under the assumptions, without the literals that they decide outside atoms.
 func (s *Solver) Restrict(f Guard) Guard {
-	if s.table.terms[f>>1].size > restrictSizeLimit {
+	if s.table.terms[f>>1].size > restrictSizeLimit || len(s.literals) == 0 {
 		return f
 	}
-	return s.restrictFormula(f, true)
-}
-
-// ComputeResidual is Restrict for a formula of any size, and also inside atoms.
-func (s *Solver) ComputeResidual(f Guard) Guard { return s.restrictFormula(f, false) }
-
-func (s *Solver) restrictFormula(f Guard, keepsAtoms bool) Guard {
-	if len(s.literals) == 0 {
-		return f
-	}
-	s.table.startRestriction(restrictionMode{s.serials[len(s.serials)-1], keepsAtoms}, math.MaxInt)
+	s.table.startRestriction(s.serials[len(s.serials)-1], math.MaxInt)
 	stepCount := s.table.values.stepCount // It counts searches, and not the construction of formulas.
 	f = s.substituteLiterals(f)
 	s.table.values.stepCount = stepCount
@@ -75,7 +60,7 @@ func (s *Solver) substituteInTerm(f Guard) Guard {
 	switch entry := &t.terms[f>>1]; {
 	case entry.node != noNode:
 		value = s.getValue(entry.node)
-	case entry.isAtom && t.restrictions.keepsAtoms:
+	case entry.isAtom && t.restrictions.serial != 0:
 		// The cache is keyed by the assumed literals alone, so only the bounds may decide.
 		if t.values.startEpoch(len(t.terms)); s.evaluateTerm(t.atoms[f].lowerBound) == truthTrue {
 			value = truthTrue

@@ -17,6 +17,16 @@ const (
 // Cube is a conjunction of literals.
 type Cube struct{ In, Out []persistence.Node }
 
+// BuildSmallestPair returns the smallest pair of g that contains c.In.
+func (c Cube) BuildSmallestPair(g *persistence.Graph) persistence.Set {
+	pair := g.NewSet()
+	for _, node := range c.In {
+		pair.Add(node)
+	}
+	g.CloseDownward(pair)
+	return pair
+}
+
 // Solver holds a stack of assumptions, and decides whether some down-closed set satisfies them.
 //
 // Literals go into a persistence.Class, which closes them under the graph's order. Disjunctions

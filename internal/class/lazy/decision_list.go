@@ -171,29 +171,6 @@ func (e *evaluator) mergeExitCases(d *decisionList, located []exitCase) value {
 	return merged
 }
 
-// extendDecisionList is mergeCases for cases of which only one is a choice, and that selects by the exit of a decisionList, as after a
-// scan of a file that may be missing. The other cases become a first exit. It returns nil for other cases.
-func (e *evaluator) extendDecisionList(cases []guarded) value {
-	hasChoice := func(current guarded) bool { return len(listCases(current.value)) > 1 }
-	index := slices.IndexFunc(cases, hasChoice)
-	if index < 0 || !e.selectsByExit(cases[index].value) || slices.ContainsFunc(cases[index+1:], hasChoice) {
-		return nil
-	}
-	d, located := e.findExitCases(listForkCases(cases[index].value))
-	if len(located) == 0 {
-		return nil
-	}
-	tests := []condition{cases[index].condition}
-	for _, prefix := range d.prefixes[1:] {
-		tests = append(tests, prefix.condition)
-	}
-	shifted := []exitCase{{exitRange{0, 1}, guarded{always, e.mergeCases(slices.Delete(slices.Clone(cases), index, index+1))}}}
-	for _, current := range located {
-		shifted = append(shifted, exitCase{exitRange{current.start + 1, current.end + 1}, current.guarded})
-	}
-	return e.mergeExitCases(newDecisionList(tests), shifted)
-}
-
 // selectsByExit reports whether v is a choice with several ranges of a decisionList, as far as one case tells.
 func (e *evaluator) selectsByExit(v value) bool {
 	cases := listForkCases(v)

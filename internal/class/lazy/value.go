@@ -186,10 +186,7 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if encoded := e.mergeEncoded(outer); encoded != nil {
 		return encoded
 	}
-	flat := e.extendDecisionList(outer)
-	if flat == nil {
-		flat = e.flattenCases(outer)
-	}
+	flat := e.flattenCases(outer)
 	merged, isChoice := flat.(*choice)
 	if !isChoice {
 		return flat

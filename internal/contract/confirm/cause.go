@@ -58,7 +58,7 @@ const (
 func findCause(table *guard.Table, assertion Assertion, failing guard.Guard, model guard.Cube) Cause {
 	g := table.GetGraph()
 	fails := func(set persistence.Set) bool { return table.Evaluate(failing, set) }
-	witness, found := finding.Explain(g, closeCube(g, model), fails)
+	witness, found := finding.Explain(g, model.BuildSmallestPair(g), fails)
 	pending, trigger := finding.GetCall(g, task.Application, found.First), finding.GetCall(g, task.Application, found.Second)
 	if found.Kind == report.Atomicity {
 		pending, trigger = trigger, pending

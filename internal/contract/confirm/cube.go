@@ -7,16 +7,6 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
-// closeCube returns the smallest crash that satisfies cube.
-func closeCube(g *persistence.Graph, cube guard.Cube) persistence.Set {
-	crash := g.NewSet()
-	for _, node := range cube.In {
-		crash.Add(node)
-	}
-	g.CloseDownward(crash)
-	return crash
-}
-
 func listLiterals(table *guard.Table, cube guard.Cube) (literals []guard.Guard) {
 	for _, node := range cube.In {
 		literals = append(literals, table.NewLiteral(node))
@@ -42,7 +32,7 @@ func buildCube(table *guard.Table, literals []guard.Guard) (cube guard.Cube) {
 // findImplicant returns literals that hold in the smallest crash of model, and imply failing.
 func findImplicant(table *guard.Table, failing guard.Guard, model guard.Cube) (literals []guard.Guard) {
 	evaluator := table.NewEvaluator()
-	evaluator.SetPair(closeCube(table.GetGraph(), model).Contains)
+	evaluator.SetPair(model.BuildSmallestPair(table.GetGraph()).Contains)
 	evaluator.VisitImplicant(failing, func(node persistence.Node, isIn bool) {
 		if literals = append(literals, table.NewLiteral(node)); !isIn {
 			literals[len(literals)-1] = table.NewLiteral(node).Not()

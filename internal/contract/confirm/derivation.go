@@ -31,7 +31,7 @@ func (x *classIndex) buildProblem(
 			cube.In = append(slices.Clip(cube.In), x.graph.GetEventNode(x.graph.Trace.Calls[call].Begin))
 		}
 	}
-	included, excluded := closeCube(x.graph.Graph, cube), x.graph.NewSet()
+	included, excluded := cube.BuildSmallestPair(x.graph.Graph), x.graph.NewSet()
 	for _, node := range cube.Out {
 		excluded.Add(node)
 	}

@@ -41,7 +41,7 @@ func (x *classIndex) listRaisingRequests(fileID uint64, size locatedChange) (alt
 
 // isRefutedBySize reports whether a size persists in cube, and forces a lost change whichever request has raised it.
 func (x *classIndex) isRefutedBySize(cube guard.Cube) bool {
-	included, largest := closeCube(x.graph.Graph, cube), map[uint64]locatedChange{}
+	included, largest := cube.BuildSmallestPair(x.graph.Graph), map[uint64]locatedChange{}
 	for index, changes := range x.callChanges {
 		for _, c := range changes {
 			call := &x.Trace.Calls[index]

@@ -154,7 +154,7 @@ func (c *Controller) getPoint(rank int, isTimeout bool) Point {
 }
 
 // SelectRank returns the rank that makes the next step. isReady says which ranks have one, and must hold for some.
-// If no rank is selected, the execution has ended: see IsRedundant.
+// If no rank is selected, the execution has ended: other tasks cover it, or each ready rank waits forever.
 func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 	if c.isAborted {
 		return none, false
@@ -204,10 +204,6 @@ func (c *Controller) SelectRank(isReady []bool) (rank int, isSelected bool) {
 	c.isBlockOpen, c.mustSwitch, c.ranks[rank].hasYielded = true, false, false
 	return rank, true
 }
-
-// IsRedundant reports whether the execution has ended because other tasks cover it. Otherwise each rank that
-// SelectRank has refused waits forever.
-func (c *Controller) IsRedundant() bool { return c.isRedundant }
 
 // closeBlock wakes the ranks that depend on the last block. It returns the first of them, or none.
 func (c *Controller) closeBlock() (wokenRank int) {

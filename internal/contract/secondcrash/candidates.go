@@ -115,15 +115,6 @@ func (e *Evaluation) findKill(guards []guard.Guard, condition guard.Guard) (pers
 	return e.findPair(kills, e.removeLosses(condition))
 }
 
-func (e *Evaluation) closeCube(cube guard.Cube) persistence.Set {
-	pair := e.Table.GetGraph().NewSet()
-	for _, node := range cube.In {
-		pair.Add(node)
-	}
-	e.Table.GetGraph().CloseDownward(pair)
-	return pair
-}
-
 // listCauses returns one pair of guards per cause, and whether they have no other.
 func (e *Evaluation) listCauses(guards []guard.Guard) (pairs []persistence.Set, isDecided bool) {
 	lossless, remaining := e.listLosslessGuards(), guard.True

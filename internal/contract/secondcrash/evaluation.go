@@ -18,10 +18,8 @@ const (
 	// solverStepsPerRun converts the run budget to the budget of one search for a failing pair.
 	solverStepsPerRun = 1 << 11
 	solverStepWork    = 30
-	// rankGroupSize is the sum of ownership.Table.MeasureRanks up to which ranks are evaluated together.
+	// rankGroupSize is the minGroupSize of ownership.GroupRanks, up to which ranks are evaluated together.
 	rankGroupSize = 1500
-	// Each evaluation builds the whole graph, so there are about rankGroupLimit groups at most.
-	rankGroupLimit = 16
 )
 
 // Evaluation holds the pairs of crashes that do not pass.
@@ -57,14 +55,8 @@ type Evaluation struct {
 // if its ranks cannot be evaluated apart.
 func ListRankGroups(recorded *trace.Trace) [][]int {
 	if _, mayRunByRank := script.DescribeRestart(recorded.Workload); mayRunByRank {
-		if owners := ownership.NewTable(recorded); owners != nil {
-			sizes, total := owners.MeasureRanks(recorded), int64(0)
-			for _, size := range sizes {
-				total += size
-			}
-			if groups := ownership.GroupRanks(sizes, max(rankGroupSize, total/rankGroupLimit)); len(groups) > 1 {
-				return groups
-			}
+		if groups := ownership.GroupRanks(recorded, rankGroupSize); groups != nil {
+			return groups
 		}
 	}
 	return [][]int{nil}
@@ -219,13 +211,13 @@ func (e *Evaluation) decideLeaves() {
 func (e *Evaluation) solvePassing(f guard.Guard, budget int) (persistence.Set, guard.Answer) {
 	var cube guard.Cube
 	answer := e.solver.Solve(f, budget, &cube)
-	if answer == guard.Satisfiable && !e.Table.Evaluate(e.Passing, e.closeCube(cube)) {
+	if answer == guard.Satisfiable && !e.Table.Evaluate(e.Passing, cube.BuildSmallestPair(e.Table.GetGraph())) {
 		answer = e.solver.Solve(e.Table.And(f, e.Passing), budget, &cube)
 	}
 	if answer != guard.Satisfiable {
 		return nil, answer
 	}
-	return e.closeCube(cube), answer
+	return cube.BuildSmallestPair(e.Table.GetGraph()), answer
 }
 
 // fixSecondCrash returns a function that gives the variables of a formula the values that they have in pair.

@@ -22,7 +22,7 @@ type Change struct {
 // ListRestartChanges returns, for the smallest pair of cube and in program order, the syncs of directories that have returned,
 // and the changes that are durable or that cube decides.
 func (e *Evaluation) ListRestartChanges(cube guard.Cube) (changes []Change) {
-	c, pair, decided := e.crash, e.closeCube(cube), e.Table.GetGraph().NewSet()
+	c, pair, decided := e.crash, cube.BuildSmallestPair(e.Table.GetGraph()), e.Table.GetGraph().NewSet()
 	for _, node := range slices.Concat(cube.In, cube.Out) {
 		decided.Add(node)
 	}

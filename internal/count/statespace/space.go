@@ -23,8 +23,6 @@ type Space struct {
 	nodeCount int
 	// guardEnds[i] is the number of terms of the guards up to and including i.
 	guardEnds []int
-	// LoadWork is the logical work that NewSpace took.
-	LoadWork int64
 	// IsFullyRewritten is whether a larger RewriteWork would give the same terms.
 	IsFullyRewritten bool
 }
@@ -60,7 +58,6 @@ func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewrit
 	space.IsFullyRewritten = !budget.isExhausted()
 	budget.addWork(loadNodeCost, space.nodeCount, 0)
 	space.base = loadProblem(table, terms).compressProblem(budget)
-	space.LoadWork = budget.Work
 	return space
 }
 
@@ -128,13 +125,7 @@ func (s *Space) newSolver(budget *WorkBudget) *solver { return newSolver(s.limit
 
 // Count returns the number of states of selection, or nil if that takes budget past its limit.
 func (s *Space) Count(selection Selection, budget *WorkBudget) *big.Int {
-	return s.countWithStrategy(selection, maximizeGain, budget)
-}
-
-func (s *Space) countWithStrategy(selection Selection, first strategy, budget *WorkBudget) *big.Int {
-	solver := s.newSolver(budget)
-	solver.strategy = first
-	return s.countWithSolver(selection, solver)
+	return s.countWithSolver(selection, s.newSolver(budget))
 }
 
 func (s *Space) countWithSolver(selection Selection, solver *solver) *big.Int {

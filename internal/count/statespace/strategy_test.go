@@ -12,7 +12,9 @@ func TestEveryStrategyAgreesWithEnumeration(t *testing.T) {
 			}
 		}
 		for first := range strategyCount {
-			if actual := c.space.countWithStrategy(selection, first, new(WorkBudget)); actual.Int64() != expected {
+			solver := c.space.newSolver(new(WorkBudget))
+			solver.strategy = first
+			if actual := c.space.countWithSolver(selection, solver); actual.Int64() != expected {
 				t.Errorf("strategy %d counts %v states, expected %d", first, actual, expected)
 			}
 		}

@@ -203,7 +203,7 @@ func (b *historyBuilder) addNameCall(o operation) (err error) {
 	}
 	if o.removedFile != nil && len(b.files[o.removedFile.inode].names) == 0 {
 		removed := b.files[o.removedFile.inode]
-		added.RemovedID, b.largestSizes[removed] = int(removed.inode), max(b.largestSizes[removed], removed.size)
+		b.largestSizes[removed] = max(b.largestSizes[removed], removed.size)
 		b.unsyncedRemovals[removed] = b.findFile(0, path.Dir(removed.lastPath))
 	}
 	if rank := b.ranks[o.Process]; event.Op == trace.Create {

@@ -24,11 +24,8 @@ type rankGroup struct {
 	Ranks []int
 }
 
-// rankGroupSize is the sum of ownership.Table.MeasureRanks that takes about 0.3 s.
+// rankGroupSize is the minGroupSize of ownership.GroupRanks that takes about 0.3 s.
 const rankGroupSize = 6000
-
-// Each unit loads the whole trace, so there are about rankGroupLimit groups at most.
-const rankGroupLimit = 16
 
 // listRankGroups returns nil unless the execution is large enough for several groups.
 func (u *classUnit) listRankGroups() [][]int {
@@ -36,18 +33,7 @@ func (u *classUnit) listRankGroups() [][]int {
 	if _, mayRunByRank := script.DescribeRestart(t.Workload); !mayRunByRank || u.spec.Target.IsZero() || t.HasCheckerProgram() {
 		return nil
 	}
-	owners := ownership.NewTable(t)
-	if owners == nil {
-		return nil
-	}
-	sizes, total := owners.MeasureRanks(t), int64(0)
-	for _, size := range sizes {
-		total += size
-	}
-	if groups := ownership.GroupRanks(sizes, max(rankGroupSize, total/rankGroupLimit)); len(groups) > 1 {
-		return groups
-	}
-	return nil
+	return ownership.GroupRanks(t, rankGroupSize)
 }
 
 // A restart and a check that parse an image of costlyRestartSize take about half a second.

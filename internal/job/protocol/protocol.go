@@ -79,8 +79,7 @@ type ReplayRequest struct {
 	Directory string
 	// Restart, if not nil, follows the recovery.
 	Restart *report.Restart
-	// ApplicationPairs, if not empty, are replayed instead of Set, in memory and without the file system's oracle. The target
-	// of a stored job may ignore the field; it then replays Set, and returns no ApplicationVerdicts.
+	// ApplicationPairs, if not empty, are replayed instead of Set, in memory and without the file system's oracle.
 	ApplicationPairs []persistence.Set
 	// References are those of report.Comparison.
 	References []report.Crash `cbor:",omitempty"`

@@ -31,7 +31,7 @@ type ScreenedExecution struct {
 	// Lifecycle is then the result that this job must use, unless it is nil.
 	TracePath string
 	Lifecycle *LifecycleResult
-	// Without TracePath, all StateCount states pass if IsPassed. Only an earlier release, for a repeated cause, sets neither.
+	// IsPassed is set exactly if TracePath is not. All StateCount states then pass.
 	IsPassed   bool
 	StateCount *big.Int
 }

@@ -141,25 +141,33 @@ func (t *Table) GetCallOwner(call *trace.Call) int {
 // callSize is the part of the result of MeasureRanks that one call adds besides its data.
 const callSize = 24
 
-// MeasureRanks returns for each rank the pages that the calls of t write to its paths, plus callSize for each call.
-func (t *Table) MeasureRanks(recorded *trace.Trace) []int64 {
-	sizes := make([]int64, t.RankCount)
+// Each evaluation of a group loads the whole trace, so there are about groupLimit groups at most.
+const groupLimit = 16
+
+// GroupRanks divides the ranks of recorded into ranges whose sizes add up to about minGroupSize or more. The size of a rank is the
+// pages that the calls write to its paths, plus callSize for each call. It returns nil unless there are several groups.
+func GroupRanks(recorded *trace.Trace, minGroupSize int64) (groups [][]int) {
+	owners := NewTable(recorded)
+	if owners == nil {
+		return nil
+	}
+	sizes, total := make([]int64, owners.RankCount), int64(0)
 	for index := range recorded.Calls {
-		if owner := t.GetCallOwner(&recorded.Calls[index]); owner != Shared {
-			sizes[owner] += callSize + int64(len(recorded.Calls[index].Data))/trace.PageSize
+		if owner := owners.GetCallOwner(&recorded.Calls[index]); owner != Shared {
+			size := callSize + int64(len(recorded.Calls[index].Data))/trace.PageSize
+			sizes[owner], total = sizes[owner]+size, total+size
 		}
 	}
-	return sizes
-}
-
-// GroupRanks divides the ranks into ranges whose sizes, the result of MeasureRanks, add up to about groupSize.
-func GroupRanks(sizes []int64, groupSize int64) (groups [][]int) {
+	groupSize := max(minGroupSize, total/groupLimit)
 	sum := groupSize
 	for rank, size := range sizes {
 		if sum += size; sum >= groupSize {
 			groups, sum = append(groups, nil), size
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], rank)
+	}
+	if len(groups) < 2 {
+		return nil
 	}
 	return groups
 }

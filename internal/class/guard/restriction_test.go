@@ -6,11 +6,11 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
-func TestResidualIsEquivalentUnderTheAssumptionAndOmitsItsNode(t *testing.T) {
+func TestRestrictionIsEquivalentUnderTheAssumptionAndOmitsItsNode(t *testing.T) {
 	runOnFormulas(t, func(t *testing.T, g *generator, f formula) {
 		solver, assumption := g.table.NewSolver(), g.drawFormula(0)
 		solver.Assume(assumption.guard)
-		residual := solver.ComputeResidual(f.guard)
+		residual := solver.Restrict(f.guard)
 		for index, actual := range g.getValues(g.table, residual) {
 			if assumption.values[index] && actual != f.values[index] {
 				t.Fatalf("the residual is %v for pair %d, expected %v", actual, index, f.values[index])
