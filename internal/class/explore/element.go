@@ -33,26 +33,33 @@ func (x *explorer) getElementResult(element task.Element) *elementResult {
 	return result
 }
 
-// listKnownCases returns the result of element.ListCases without those that the window excludes, or nil.
-func (x *explorer) listKnownCases(element task.Element) []task.Case {
+// listKnownCases returns the result of element.ListCases, or nil.
+func listKnownCases(element task.Element) []task.Case {
 	if element.ListCases == nil {
 		return nil
 	}
-	cases := element.ListCases(element.Index)
-	if x.queryCondition == guard.True || len(cases) < 2 {
+	return element.ListCases(element.Index)
+}
+
+// restrictCases returns cases without the literals that explorer.elementSolver decides. It does not modify cases.
+func (x *explorer) restrictCases(cases []task.Case) (possible []task.Case) {
+	if x.elementSolver == nil || len(cases) < 2 {
 		return cases
 	}
-	if x.queries.windowSolver == nil {
-		x.queries.windowSolver = x.table.NewSolver()
-		x.queries.windowSolver.Assume(x.queryCondition) // A contradictory window has no task.
-	}
-	var possible []task.Case
 	for _, current := range cases {
-		if current.Condition = task.Condition(x.queries.windowSolver.Restrict(guard.Guard(current.Condition))); current.Condition != task.Never {
+		if current.Condition = task.Condition(x.elementSolver.Restrict(guard.Guard(current.Condition))); current.Condition != task.Never {
 			possible = append(possible, current)
 		}
 	}
 	return possible
+}
+
+// restrictElements makes restrictCases assume condition.
+func (x *explorer) restrictElements(condition guard.Guard) {
+	if x.elementSolver = nil; condition != guard.True {
+		x.elementSolver = x.table.NewSolver()
+		x.elementSolver.Assume(condition) // A contradictory condition has no task.
+	}
 }
 
 func (x *explorer) EvaluateElement(element task.Element) (string, error) {

@@ -88,6 +88,8 @@ type explorer struct {
 	domain guard.Guard
 	// queryCondition is the pairs for which the results of queries are valid.
 	queryCondition guard.Guard
+	// elementSolver is nil, or assumes a condition that all tasks imply.
+	elementSolver *guard.Solver
 	// taskLeaves holds the current task's results, relative to its condition. idleLeaves is the empty storage of a ForEach.
 	taskLeaves, idleLeaves leafCollector
 	scope                  scope
@@ -140,6 +142,7 @@ func FindClassesWithin(table *guard.Table, program task.Program, options Options
 	if err := x.importPart(); err != nil {
 		return Result{}, err
 	}
+	x.restrictElements(x.queryCondition)
 	return x.explorePhases(0, x.countNeededPhases())
 }
 

@@ -33,6 +33,7 @@ func (p *Prefix) ExploreRest(domain Domain, firstAssumption guard.Guard, overlay
 	if x.queryCondition != domain.Window {
 		x.queries, x.queryCondition = queryCache{}, domain.Window
 	}
+	x.restrictElements(domain.Condition)
 	x.spawned = make([][]pendingTask, len(p.spawned))
 	for index, tasks := range p.spawned {
 		x.spawned[index] = slices.Clone(tasks)

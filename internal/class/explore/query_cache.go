@@ -7,7 +7,6 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
-	"lakemoor.example/crashcut/internal/class/guard"
 )
 
 type queryKind uint8
@@ -73,9 +72,7 @@ type queryCache struct {
 	writeCount int
 
 	templates sectorTemplates
-	// windowSolver is nil, or assumes explorer.queryCondition.
-	windowSolver *guard.Solver
-	errors       map[errorKey]error
+	errors    map[errorKey]error
 	// idleCases is the storage of the last exploration of a text.
 	idleCases branch.Cases[queryResult[string]]
 }

@@ -57,6 +57,13 @@ type sectorTemplates struct {
 
 // exploreElement explores element, and records its runs if they may serve as a template.
 func (x *explorer) exploreElement(element task.Element) *elementResult {
+	if cases := listKnownCases(element); cases != nil {
+		results, guards := make([]queryResult[string], len(cases)), make([]guard.Guard, len(cases))
+		for index, current := range cases {
+			results[index].value, guards[index] = current.Value, guard.Guard(current.Condition)
+		}
+		return &elementResult{variable: branch.NewVariable(results, guards).MakeOpaque()}
+	}
 	template, isTemplate := new(sectorTemplate), !x.options.DisablesTemplates
 	variable := x.exploreText(element.Index%repeatInterval == 0, func(context task.Context) (string, error) {
 		_, earlierReadCount := x.lazyDisks[0].GetLatestRead()

@@ -118,10 +118,11 @@ func (r *symbolicRun) ListCases(key string, function func(task.Context) (string,
 
 func (r *symbolicRun) ListElementCases(element task.Element) ([]task.Case, task.Condition) {
 	r.x.cost++
-	cases, failed := r.x.listKnownCases(element), task.Never
+	cases, failed := listKnownCases(element), task.Never
 	if cases == nil {
 		cases, failed = r.listCases(r.x.getElementResult(element).buildMinimalVariable(r.x.table))
 	}
+	cases = r.x.restrictCases(cases)
 	for _, current := range cases {
 		r.x.lazyInputs = append(r.x.lazyInputs, guard.Guard(current.Condition))
 	}

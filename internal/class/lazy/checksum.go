@@ -3,6 +3,7 @@ package lazy
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 
@@ -62,15 +63,29 @@ func (e *evaluator) computeChecksum(algorithm checksum.Algorithm, data value) va
 		if err := content.Unpack(operands[0]); err != nil {
 			return nil, fmt.Errorf("%v: %w", algorithm, err)
 		}
-		e.chargeWork(len(content) / bytesPerWork)
-		sum := algorithm.ComputeSum(string(content))
+		key := sumKey{algorithm, unsafe.StringData(string(content)), len(content)}
+		sum, isKnown := e.sums[key]
+		if !isKnown {
+			e.chargeWork(len(content) / bytesPerWork)
+			sum = algorithm.ComputeSum(string(content))
+		}
 		// An enumeration may have too many results to keep. A comparison with one of them lacks its preimage, and is exact.
-		if e.enumerationLimit == 0 || e.registeredBytes < registeredByteLimit {
+		if !isKnown && (e.enumerationLimit == 0 || e.registeredBytes < registeredByteLimit) {
 			e.registeredBytes += len(content)
 			e.registries[algorithm].AddPreimages(sum, collision.Content{string(content)})
+			if len(content) >= memoizedLength && e.registeredBytes < registeredByteLimit {
+				e.sums[key] = sum
+			}
 		}
 		return script.ConvertSum(algorithm, sum), nil
 	})
+}
+
+// sumKey identifies data by its memory, and keeps that alive.
+type sumKey struct {
+	algorithm checksum.Algorithm
+	data      *byte
+	length    int
 }
 
 // registeredByteLimit bounds the preimages that enumerations add to the registries.

@@ -95,6 +95,8 @@ type Program struct {
 	// joinedTexts memoizes joinParts, which has returned joinedLength new bytes.
 	joinedTexts  map[joinKey]joinedText
 	joinedLength int
+	// sums holds the checksums of long preimages, which each case of a restart computes again.
+	sums map[sumKey]checksum.Sum
 	// registeredBytes is the total length of the preimages that the checksum methods have added.
 	registeredBytes int
 	formats         sumformat.Cache
@@ -110,6 +112,7 @@ func NewProgram(loaded *script.Script, eagerLimit int) *Program {
 		eagerLimit: eagerLimit, definitions: map[string]*resolve.Function{}, closures: map[*starlark.Function]*closure{},
 		globals: map[*starlark.Module]starlark.StringDict{}, frozenValues: map[value]value{}, isFieldFormat: map[string]bool{},
 		matchesOverlongField: map[storedSum]bool{}, slicedInvariants: map[syntax.Stmt][]int{}, joinedTexts: map[joinKey]joinedText{},
+		sums: map[sumKey]checksum.Sum{},
 	}
 	for algorithm := range checksum.AlgorithmCount {
 		p.registries[algorithm] = collision.NewRegistry(algorithm)

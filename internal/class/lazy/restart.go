@@ -35,6 +35,8 @@ type restartState struct {
 	// log is nil unless Crash is still to come.
 	log        *changeLog
 	hasCrashed bool
+	// hasResumedLoop means that mergeSuffixes has returned a list.
+	hasResumedLoop bool
 	// errnos holds the errors that io.attempt has handled, by their text.
 	errnos map[starlark.String]error
 	// attemptFrame is that of the innermost running io.attempt, or nil.

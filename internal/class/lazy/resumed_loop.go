@@ -37,6 +37,7 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 		}
 	}
 	e.logPosition(iterable)
+	e.restart.hasResumedLoop = true
 	var entries []guarded
 	truths := slices.Clone(cases)
 	for index := range longest.Len() {
@@ -48,17 +49,25 @@ func (e *evaluator) mergeSuffixes(iterable value) *list {
 	return e.newList(entries)
 }
 
+// mergeRunningOffset is mergeEqualOffsets for a variable that a resumed loop advances, which then keeps few cases.
+func (e *evaluator) mergeRunningOffset(advanced value) value {
+	if e.restart == nil || !e.restart.hasResumedLoop {
+		return advanced
+	}
+	return e.mergeEqualOffsets(advanced)
+}
+
 // mergeEqualOffsets returns offset with constants in place of some numbers. The offset of a resumed loop has a case per first
 // step, each a shifted copy of one number, and few distinct values. A loop then writes once per value, not once per case.
 func (e *evaluator) mergeEqualOffsets(offset value) value {
-	if _, isChoice := offset.(*choice); !isChoice {
-		return offset
-	}
 	copyCounts := map[*orderEncoding]int{}
 	for _, current := range listCases(offset) {
 		if n, isNumber := current.value.(*number); isNumber {
 			copyCounts[n.source]++
 		}
+	}
+	if _, isChoice := offset.(*choice); !isChoice || len(copyCounts) == 0 {
+		return offset
 	}
 	return e.forkOnChoice(offset, func(selected value) value {
 		if n, isNumber := selected.(*number); isNumber && copyCounts[n.source] > 1 {

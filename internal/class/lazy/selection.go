@@ -122,22 +122,31 @@ func (e *evaluator) testEqualSelection(s *selection, offset int64, b sourceOffse
 	if s.isKept == nil {
 		return e.selectCondition(test, then, otherwise)
 	}
-	// isMixture is the result where some sector is lost.
-	sectors, isMixture, mayLoseSector := []condition(nil), never, false
-	first, last := offset/s.sectorSize, (offset+length-1)/s.sectorSize
-	for index := first; index <= last && (len(sectors) == 0 || sectors[len(sectors)-1] != never); index++ {
-		start, end := max(offset, index*s.sectorSize), min(offset+length, (index+1)*s.sectorSize)
-		isNewEqual, isOldEqual := always, compare(s.otherwise, start, end)
-		if then != always {
-			isNewEqual = compare(s.then, start, end)
-		}
-		sectors, mayLoseSector = append(sectors, e.selectCondition(s.isKept[index], isNewEqual, isOldEqual)), mayLoseSector || isOldEqual != never
+	first, end := offset/s.sectorSize, (offset+length-1)/s.sectorSize+1
+	compareSector := func(t *text, index int64) condition {
+		return compare(t, max(offset, index*s.sectorSize), min(offset+length, (index+1)*s.sectorSize))
 	}
-	if mayLoseSector {
+	mayMatchSector := func(t *text) bool {
+		index := first
+		for index < end && compareSector(t, index) == never {
+			index++
+		}
+		return index < end
+	}
+	// isMixture is the result where some sector is lost.
+	isMixture, sectors := never, []condition(nil)
+	switch {
+	case then == never && otherwise == never && compareSector(s.then, first) == never && compareSector(s.otherwise, first) == never:
+	case then == never && !mayMatchSector(s.then):
+		isMixture = e.And(e.Or(s.isKept[first:end]...).Not(), otherwise)
+	case otherwise != never || mayMatchSector(s.otherwise):
+		for index := first; index < end && !slices.Contains(sectors[max(0, len(sectors)-1):], never); index++ {
+			sectors = append(sectors, e.selectCondition(s.isKept[index], compareSector(s.then, index), compareSector(s.otherwise, index)))
+		}
 		isMixture = e.And(sectors...)
 	}
 	if then != never {
-		test = e.Or(test, e.And(s.isTorn, e.And(s.isKept[first:last+1]...)))
+		test = e.Or(test, e.And(s.isTorn, e.And(s.isKept[first:end]...)))
 	}
 	return e.selectCondition(test, then, e.selectCondition(s.isTorn, isMixture, otherwise))
 }

@@ -155,7 +155,7 @@ func (e *evaluator) executeAugmentedAssignment(statement *syntax.AssignStmt) {
 	}
 	switch target := target.(type) {
 	case *syntax.Ident:
-		e.setVariable(target, combineOperands(e.getVariable(target)))
+		e.setVariable(target, e.mergeRunningOffset(combineOperands(e.getVariable(target))))
 	case *syntax.IndexExpr:
 		container, index := e.evaluateExpression(target.X), e.evaluateExpression(target.Y)
 		e.position = target.Lbrack

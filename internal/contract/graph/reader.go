@@ -61,13 +61,24 @@ func (r fileReader) ReadPiece(context task.Context, offset, length int64) (strin
 	return unsafe.String(&piece[0], length), nil
 }
 
+// getPieceCases memoizes listPieceCases, because each case of a restart reads the file again.
+func (r fileReader) getPieceCases(index int64) []task.Case {
+	cases, isKnown := r.file.pieceCases[index]
+	if !isKnown {
+		cases = r.listPieceCases(index)
+		r.file.pieceCases[index] = cases
+	}
+	return cases
+}
+
 // listPieceCases returns the results of ReadPiece for the piece with index, without a search. It returns nil unless the last
-// visible extent determines the whole piece.
+// visible extent determines all written bytes of the piece.
 func (r fileReader) listPieceCases(index int64) (cases []task.Case) {
 	start, length := index*r.file.pieceSize, r.file.pieceSize
 	s, hasSize := r.getSector(start), r.file.size.getThreshold(r.Table, uint64(start+1))
-	isPartial := func(e *extent) bool { return e.start > start || e.end < start+length }
-	if len(s.tails) > 0 || hasSize != r.file.size.getThreshold(r.Table, uint64(start+length)) || slices.ContainsFunc(s.extents, isPartial) {
+	end := max(start+1, min(start+length, s.peakEnd))
+	isPartial := func(e *extent) bool { return e.start > start || e.end < end }
+	if len(s.tails) > 0 || hasSize != r.file.size.getThreshold(r.Table, uint64(end)) || slices.ContainsFunc(s.extents, isPartial) {
 		return nil
 	}
 	part, hasData := s.getPart(r.Table, start, start+length), make([]guard.Guard, 0, len(s.extents))
@@ -75,7 +86,7 @@ func (r fileReader) listPieceCases(index int64) (cases []task.Case) {
 		if e.data == nil {
 			continue
 		}
-		content := unsafe.String(&e.data[start-e.start], length)
+		content := unsafe.String(&e.data[start-e.start], end-start) + zeroPage[:start+length-end]
 		isLast := r.Table.And(part.suffixes[position], part.suffixes[position+1].Not())
 		if isLast == guard.False || content == zeroPage[:length] {
 			continue

@@ -55,7 +55,10 @@ func buildSuffixes[T any](table *guard.Table, elements []T, getGuard func(T, *gu
 		if addedNode, _, isLiteral := table.GetLiteral(added); isLiteral {
 			earliest = slices.DeleteFunc(earliest, func(later guard.Guard) bool {
 				node, _, isLiteral := table.GetLiteral(later)
-				return isLiteral && table.GetGraph().Precedes(addedNode, node)
+				if !isLiteral {
+					return table.And(table.BuildWindow(later), added.Not()) == guard.False
+				}
+				return table.GetGraph().Precedes(addedNode, node)
 			})
 		} else if added == guard.True {
 			earliest = earliest[:0]
