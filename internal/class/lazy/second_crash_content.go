@@ -141,20 +141,29 @@ func cutWhere(isCut condition, t *text, length int64) *text {
 func (e *evaluator) crashSectors(start int64, initial *text, edits []loggedEdit, writtenEnds []int64) *text {
 	crash, size, sector := e.restart.Crash, initial.length.maximum, initial
 	snapshots := make([]*text, len(edits))
+	// The edits of one call exclude each other, so each tears the content from before that call.
+	earlier := initial
 	for index, logged := range edits {
+		isAlternative := index > 0 && logged.data.CallIndex == edits[index-1].data.CallIndex
+		if !isAlternative {
+			earlier = sector
+		}
 		snapshots[index] = e.readSector(logged.snapshot, start, size)
 		changed := snapshots[index]
 		if !crash.OrdersSector() { // The edit may persist without the earlier ones.
 			cutAt := func(t *text, end number) *text { return t.getSubtext(0, end.addConstant(-start)) }
 			if !logged.isTruncate {
-				changed = e.spliceTexts(cutAt(changed, logged.end), sector)
+				changed = e.spliceTexts(cutAt(changed, logged.end), earlier)
 			}
-			changed = e.spliceTexts(cutAt(sector, logged.start), changed)
+			changed = e.spliceTexts(cutAt(earlier, logged.start), changed)
 		}
-		torn := selection{then: changed, otherwise: sector, sectorSize: crash.GetSectorSize()}
+		torn := selection{then: changed, otherwise: earlier, sectorSize: crash.GetSectorSize()}
 		torn.test, torn.isTorn = e.And(logged.data.Selector, logged.data.IsDurable), e.And(logged.data.Selector, logged.data.IsExecuted)
 		for offset := start; offset < start+size; offset += torn.sectorSize {
 			torn.isKept = append(torn.isKept, e.testKeptSector(logged, offset/torn.sectorSize))
+		}
+		if isAlternative {
+			torn = selection{then: e.selectText(torn), otherwise: sector, test: logged.data.Selector}
 		}
 		sector = e.selectText(torn)
 	}
