@@ -27,7 +27,10 @@ const (
 )
 
 // The values of Path in a FaultConsequence that blame the application and the checkpoint library. All others blame the file system.
-const ProgramBugDamage, RestoreDamage = "script error", "restore failed"
+const (
+	ProgramBugDamage = "script error"
+	RestoreDamage    = "restore failed"
+)
 
 // FailedPrefix precedes the Name of a call that has returned an error, or lost its rank, after the fault of its
 // execution. It may have taken effect in whole, in part or not at all, and its IDs may be 0.
