@@ -81,7 +81,7 @@ func (m mixedFiles) OpenFile(file fsview.Node) *fsview.File {
 	return fsview.NewFile(file.Handle, opened.SectorSize, boundReader{opened, view.Context})
 }
 
-// boundReader reads a file through its own context, whichever task calls it.
+// boundReader reads a file through its own context, whichever task calls it. That context keeps the sectors for later mixtures.
 type boundReader struct {
 	file    *fsview.File
 	context task.Context
@@ -90,7 +90,7 @@ type boundReader struct {
 func (r boundReader) GetSize(task.Context) (int64, error) { return r.file.GetSize(r.context) }
 
 func (r boundReader) ReadPiece(_ task.Context, offset, length int64) (string, error) {
-	return r.file.ReadPiece(r.context, offset, length)
+	return r.context.EvaluateElement(r.file.GetRange(offset, offset+length))
 }
 
 func (r boundReader) ReadRange(_ task.Context, offset, length int64) (string, error) {
