@@ -34,7 +34,7 @@ func (x *explorer) runRound(tasks []pendingTask, taskCount int) error {
 			continue
 		}
 		// Tasks of one kind have neighboring keys, so the first of a round are no fair sample.
-		isFairSample := isShuffled || len(x.deferred) > 0 || x.getWork()-x.roundForecast.startWork > x.options.WorkBudget/2
+		isFairSample := isShuffled || len(x.deferred) > 0 || taskWork > x.getSampleWork()
 		rand.New(rand.NewPCG(0, 0)).Shuffle(len(tasks), func(i, j int) { tasks[i], tasks[j] = tasks[j], tasks[i] })
 		if isFairSample {
 			tasks = x.deferTasks(tasks, taskWork)

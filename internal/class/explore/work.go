@@ -56,6 +56,8 @@ type forecast struct {
 	// startWork is getWork before the doneCount finished elements, and startQueryWork is explorer.queryWork at that time.
 	startWork, startQueryWork Work
 	doneCount, remainingCount int
+	// doneWork is that of the finished elements, and largestWork that of the costliest.
+	doneWork, largestWork Work
 }
 
 func (x *explorer) newForecast() forecast {
@@ -84,7 +86,13 @@ func (x *explorer) finishElement(f *forecast) Work {
 		return 0
 	}
 	spent := x.getWork() - f.startWork
-	if mean := spent/Work(f.doneCount) + 1; spent >= x.getSampleWork() && x.shouldDeferWork(mean*Work(f.remainingCount)) {
+	f.doneWork, f.largestWork = spent, max(f.largestWork, spent-f.doneWork)
+	// One element often fills the caches of queries for all others, so the mean omits the costliest, up to the budget.
+	mean := spent/Work(f.doneCount) + 1
+	if omitted := min(f.largestWork, x.options.WorkBudget); f.doneCount > 1 || spent < x.options.WorkBudget/2 {
+		mean = min(mean, (spent-omitted)/Work(max(1, f.doneCount-1))+1)
+	}
+	if spent >= x.getSampleWork() && x.shouldDeferWork(mean*Work(f.remainingCount)) {
 		return mean
 	}
 	return 0
