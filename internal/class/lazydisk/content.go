@@ -76,7 +76,10 @@ func (c *content) hasLongHistory() bool { return len(c.descents) > longHistoryLe
 // sortSectors follows the last addEffect.
 func (c *content) sortSectors() {
 	slices.SortFunc(c.sectors, func(a, b sectorWrite) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.rank, b.rank), cmp.Compare(a.node, b.node))
+		if a.offset != b.offset {
+			return int(a.offset - b.offset)
+		}
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.node, b.node))
 	})
 }
 

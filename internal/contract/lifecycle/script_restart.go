@@ -98,8 +98,10 @@ func (s *search) searchScriptRestart(request protocol.LifecycleRequest) {
 		s.auditRestart(s.selectRanks(scenario, groups[0]))
 		s.addCoverage("second crashes of restart, on the contract graph", 0, "")
 	case s.maySplit && len(groups) > 1:
-		for _, ranks := range groups {
-			s.result.Parts = append(s.result.Parts, protocol.LifecyclePart{RankGroup: ranks, Rejected: request.Rejected, LayerLimit: s.layerLimit})
+		s.WithdrawGuarantees()
+		part := protocol.LifecyclePart{Rejected: request.Rejected, LayerLimit: s.layerLimit, Guarantees: s.graph.Trace.System.Guarantees}
+		for _, part.RankGroup = range groups {
+			s.result.Parts = append(s.result.Parts, part)
 		}
 	default:
 		s.searchRankGroups(scenario, groups)
@@ -168,7 +170,7 @@ func (s *search) searchPart(part *protocol.LifecyclePart) {
 	if len(part.MaskingFindings) > 0 {
 		s.searchMaskedFailures(part.MaskingFindings)
 	} else if scenario := s.findScriptRestart(); scenario != nil {
-		s.layerLimit = part.LayerLimit
+		s.layerLimit, s.graph.Trace.System.Guarantees, s.WithdrawGuarantees = part.LayerLimit, part.Guarantees, func() {}
 		s.searchRankGroup(scenario, append([]int(nil), part.RankGroup...))
 	} else {
 		s.err = fmt.Errorf("the request names the restart of the ranks %v, but the trace's script has no restart", part.RankGroup)

@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 const (
@@ -139,6 +140,8 @@ type LifecyclePart struct {
 	// Rejected is that of the request that has returned the part, and LayerLimit the index of its lowest layer with a finding.
 	Rejected   guard.Exported
 	LayerLimit int
+	// Guarantees are those that the request has verified on the execution.
+	Guarantees trace.Guarantees
 	// MaskingFindings, unless empty, replaces the other fields. The part searches for the failures that these findings hide.
 	MaskingFindings []report.Finding
 }
