@@ -138,6 +138,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [The fault test's proxy stalled links that no fault had cut](fault-proxy-lookup.md)
 - [An independent test of the cluster's promises](independent-cluster-test.md)
 - [The time of `make test`](test-time.md)
+- [The size of the source](source-size.md)
 
 ## Source layout
 
