@@ -67,3 +67,22 @@ func (s Statement) ListBranches() (branches [][]Statement) {
 	}
 	return branches
 }
+
+// FindConditionSource returns the assignment directly before an if statement if the condition uses its variable, and otherwise s.
+func (s Statement) FindConditionSource() Statement {
+	conditional, isConditional := s.node.(*syntax.IfStmt)
+	if !isConditional {
+		return s
+	}
+	isUsed := func(name string) bool { return slices.Contains(listVariables(conditional.Cond), name) }
+	for _, parent := range listEnclosingStatements(s.file.tree.Stmts, int(conditional.If.Line)) {
+		for _, block := range listBlocks(parent) {
+			if index := slices.Index(block, s.node); index > 0 {
+				if previous, isAssignment := block[index-1].(*syntax.AssignStmt); isAssignment && slices.ContainsFunc(listVariables(previous.LHS), isUsed) {
+					return Statement{s.file, previous}
+				}
+			}
+		}
+	}
+	return s
+}

@@ -34,6 +34,10 @@ func (t *timeline) proposeBarriers(pending, early *scriptCall) (alternatives Req
 			return alternatives.addChange(append(insertAtEnds(others, code), beforeEarly)...)
 		}
 	}
+	// A condition must see what the barrier waits for. An election before it would also keep its winner in the ranks' states.
+	if source := earlyPath[level].FindConditionSource(); source != pendingPath[level] {
+		alternatives = alternatives.addChange(source.InsertBefore(code))
+	}
 	alternatives = alternatives.addChange(beforeEarly)
 	// The branch of pending may follow that of early, or leave the block before it.
 	if ends := insertAtEnds(pendingPath[level].ListBranches(), code); len(ends) > 0 {
