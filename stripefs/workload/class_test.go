@@ -146,6 +146,28 @@ def run(io, rank):
 	testutil.ExpectKnownBug(t, "the 55 classes with one preemption take hundreds of executions", violation)
 }
 
+func TestElectionBeforeABarrierCoversOnePreemption(t *testing.T) {
+	testutil.SkipLongTest(t)
+	const source = `ranks = 8
+def run(io, rank):
+    for step in range(20):
+        is_leader = io.attempt(io.mkdir, "/lock%d" % step) == None
+        io.barrier()
+        if is_leader:
+            io.mark("saved%d" % step)
+        io.barrier()
+        if is_leader:
+            io.rmdir("/lock%d" % step)
+            io.fsync_dir("/")
+        io.mkdir("/part%d.%d" % (step, rank))
+`
+	var violation error
+	if result := searchScript(t, source, 200, stripefs.DescribeRequest); !result.IsComplete && result.PreemptionCount < 1 {
+		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	}
+	testutil.ExpectKnownBug(t, "each pair of consecutive winners needs its own executions", violation)
+}
+
 func TestShortRaceOfThreeRanksNeedsFewClasses(t *testing.T) {
 	testutil.SkipLongTest(t)
 	const source = `ranks = 3

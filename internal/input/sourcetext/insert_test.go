@@ -35,3 +35,14 @@ func TestInsertionsKeepTheBlockStructure(t *testing.T) {
 		t.Errorf("the original lines are %v, expected %v", lines, expected)
 	}
 }
+
+func TestConditionSourceIsTheAssignmentThatTheConditionUses(t *testing.T) {
+	for variable, expectedLine := range map[string]int{"is_leader": 3, "other": 4} {
+		text := "def run(io, rank):\n  for step in [0]:\n    " + variable + " = elect(io)\n    if is_leader:\n      io.mark('a')\n"
+		source := ParseWorkload(trace.Workload{Files: map[string][]byte{"a.star": []byte(text)}})
+		conditional := source.ResolveStack(trace.Site{Function: "run", File: "a.star", Line: 5}, "mark")[0].Statements[1]
+		if line := conditional.FindConditionSource().InsertBefore("pass").Edit.Line; line != expectedLine {
+			t.Errorf("with an assignment to %s, the source is at line %d, expected %d", variable, line, expectedLine)
+		}
+	}
+}
