@@ -74,9 +74,9 @@ func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) gu
 	all := maps.Clone(absent)
 	maps.Copy(all, present)
 	cuttingTails := literalGroups{}
-	for _, node := range slices.Sorted(maps.Keys(s.tails)) {
-		if truncate := s.tails[node].Truncate; truncate != finding.NoNode && slices.Contains(absent[s.getRequiredOperation(node)], node) {
-			cuttingTails[s.GetOperation(truncate)] = append(cuttingTails[s.GetOperation(truncate)], node)
+	for _, node := range slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(absent))...))) {
+		if tail, isTail := s.tails[node]; isTail && tail.Truncate != finding.NoNode {
+			cuttingTails[s.GetOperation(tail.Truncate)] = append(cuttingTails[s.GetOperation(tail.Truncate)], node)
 		}
 	}
 	maps.Copy(all, cuttingTails)
@@ -84,22 +84,25 @@ func (s *edgeSearch) testViolation(class guard.Guard, rules assumption.Rules) gu
 		return slices.Compare(a.Nodes, b.Nodes)
 	})
 	var values []assumption.Operation
+	var hasEffect, violations []guard.Guard
 	for _, operation := range operations {
-		values = append(values, operation.GetValues())
+		effects := append(s.listLiterals(present[operation]), s.testComplete(cuttingTails[operation]).Not())
+		if len(operation.Nodes) == 0 {
+			effects = []guard.Guard{guard.True}
+		}
+		values, hasEffect = append(values, operation.GetValues()), append(hasEffect, s.table.Or(effects...))
 	}
-	var violations []guard.Guard
 	for _, selected := range rules.SelectOperations(values, false) {
 		for _, requiredIndex := range selected.Required {
 			required, hasTrigger, triggers := operations[requiredIndex], map[triggerKey]bool{}, []guard.Guard(nil)
 			for _, index := range slices.Backward(selected.Triggers) {
-				trigger, key := operations[index], triggerKey{operations[index].Process, values[index].Path}
-				if s.GetRelation(finding.Edge{Required: required, Trigger: trigger}) != selected.Relation || hasTrigger[key] {
+				key := triggerKey{operations[index].Process, values[index].Path}
+				if len(absent[required]) == 0 || hasTrigger[key] ||
+					s.GetRelation(finding.Edge{Required: required, Trigger: operations[index]}) != selected.Relation {
 					continue
 				}
-				hasTrigger[key] = selected.Relation == assumption.AtomicWith
-				triggers = append(triggers, s.testComplete(cuttingTails[trigger]).Not())
-				if triggers = append(triggers, s.listLiterals(present[trigger])...); len(trigger.Nodes) == 0 {
-					triggers = append(triggers, guard.True)
+				if triggers = append(triggers, hasEffect[index]); selected.Relation == assumption.AtomicWith {
+					hasTrigger[key] = true
 				}
 			}
 			violations = append(violations, s.table.And(s.table.Or(triggers...), s.testComplete(absent[required]).Not()))

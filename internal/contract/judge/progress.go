@@ -142,11 +142,13 @@ type OpenItem struct {
 type Progress struct {
 	// BareGuarantees are those of the bare contract that the first execution keeps.
 	BareGuarantees trace.Guarantees
-	Search         *schedule.Search
-	Queue          []Item
-	Knowledge      Knowledge
-	OpenItems      []OpenItem
-	Limits         []string
+	// FirstGuarantees is nil, or the result of Selector.getFirstGuarantees.
+	FirstGuarantees *trace.Guarantees
+	Search          *schedule.Search
+	Queue           []Item
+	Knowledge       Knowledge
+	OpenItems       []OpenItem
+	Limits          []string
 	// LatentItems and HasLatentLimit are those of the outcomes.
 	LatentItems    []Item
 	HasLatentLimit bool
@@ -165,7 +167,7 @@ type Progress struct {
 // Pairs of crashes use them only to verify the guarantees.
 func (p *Progress) NeedsFirstExecution(part Range) bool {
 	return part == Range{} || slices.ContainsFunc(p.Queue[part.Start:part.End], func(item Item) bool {
-		return !item.IsSecondCrash || item.Guarantees == nil && item.Cases == nil
+		return !item.IsSecondCrash || item.Guarantees == nil && item.Cases == nil && p.FirstGuarantees == nil
 	})
 }
 
