@@ -143,9 +143,14 @@ func (o *Order) KeepEarliest(events []int32) []int32 {
 	if len(events) < 2 {
 		return events
 	}
+	firstEvents := slices.Repeat([]int32{math.MaxInt32}, len(o.byProcess))
+	for _, event := range events {
+		firstEvents[o.events[event].process] = min(firstEvents[o.events[event].process], event)
+	}
+	events = append(events[:0], slices.DeleteFunc(firstEvents, func(event int32) bool { return event == math.MaxInt32 })...)
+	slices.Sort(events)
 	// followers has the first event of each process that is known to be or follow a kept one.
 	followers := slices.Repeat([]int32{math.MaxInt32}, len(o.byProcess))
-	slices.Sort(events)
 	return slices.DeleteFunc(events, func(event int32) bool {
 		process := o.events[event].process
 		if followers[process] <= event {
