@@ -28,7 +28,7 @@ compared, and equal, for the blocks with the shards, and for each of the last th
 - The last row gained nothing while only the path's literals could imply the version. A file's length is a disjunction over its versions, so the test needs the solver.
 - The quick suite misses its goal. It took 1,634 core-seconds before the last three rows (one run, with cgo), with 37,899 fault executions where it had 22,876.
   Its profile is flat: about 45% records, and no function has more than 5%.
-- Prefixes of fault executions are still not shared; see [fault-search.md](fault-search.md).
+- Prefixes of fault executions are not shared; see [fault-search.md](fault-search.md).
 - Sharing the restarts on each image between units was not built. Their key needs the scenario's choices from the history, and the models and placements differ between
   units. Sharing by image alone would make a verdict depend on the table.
 - Two scenarios are too cheap to share: `wrong-disk` is 0.3% of the sample, and `kill-first-start` less.

@@ -64,6 +64,19 @@ Each set exposed kinds that the one before had not, so a third would probably do
 verified reads. Refused calls, the start-up scenarios and a comparison of verified with plain reads left 47 of 1,415 (3.3%), with
 24,567 workloads and 65,422 executions.
 
+## The cost of the quick suite
+It should take 600 core-seconds, and does not. Every eleventh unit took 153 core-seconds, against 170 at f3f1928 in a simultaneous run
+(`bench/counting -every 11 -suite quick`), with 74,000 executions with a fault instead of 38,000. A whole run took 1,990 on a machine with twice as many threads as cores.
+
+| part | share | what was tried |
+| --- | --- | --- |
+| 163,000 schedules of 2,490 races | a third | Equal signatures are judged once: 26% of them, for 15% of the time. Ignoring the order of the beginnings of calls gave no further one |
+| 29,000 sequences | two fifths | 40% of that is their restarts. A setup with one placement, small files and one layout gained 16%, and was rejected because it loses those variations |
+| faults | a quarter | see [fault-search.md](fault-search.md) |
+
+No function has over 5% of any part. The goal therefore needs fewer workloads or schedules, such as only races of calls on one object, and only preemptions between conflicting
+footprints. Those would miss a bug in state that a server shares between objects, so `quick` keeps them.
+
 ## On real machines
 At 13dbbb9, `submit --suite full` evaluated 3,792,728 workloads in 11,691,635 executions on 32 workers of 8 cores: 380 s and 91,668
 core-seconds, in one run. It had no finding, but ended in `error` on 24 workloads whose errors `io.attempt` did not yet return.
