@@ -188,7 +188,7 @@ func (c *clockCheck) checkFunctions(root uintptr) error {
 		// The linker keeps the functions of a package adjacent, except for generic ones, which calls reach.
 		path := getPackagePath(getFunctionName(function.entry))
 		for _, address := range []uintptr{function.entry - 1, function.entry + uintptr(len(function.code))} {
-			if adjacent := runtime.FuncForPC(address); adjacent != nil {
+			if adjacent := runtime.FuncForPC(address); adjacent != nil && !c.isVisited[adjacent.Entry()] {
 				if entry := adjacent.Entry(); getPackagePath(getFunctionName(entry)) == path {
 					c.visitFunction(entry)
 				}

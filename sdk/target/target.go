@@ -42,7 +42,7 @@ func Serve(buildProgram ProgramBuilder) error {
 // again with the arguments of the first trace.
 func (d Definition) Serve() error {
 	runtime.GOMAXPROCS(1)
-	defer runtime.KeepAlive(heap.Prepare(heap.TargetBallastSize))
+	heap.Prepare(0)
 	heap.LimitGarbage(heap.TargetGarbageSize)
 	runtime.MemProfileRate = 0 // The recorder links the heap profiler, which would unwind a stack for every 512 KiB.
 	// A blocking read would hold the only processor until the runtime's monitor thread takes it away.

@@ -13,9 +13,6 @@ const (
 	// hugeSize is how much of the heap's address space Prepare advises.
 	hugeSize     = 768 << 20
 	hugePageSize = 2 << 20
-
-	// TargetBallastSize is the ballastSize of a process that explores or replays on one core.
-	TargetBallastSize = 32 << 20
 )
 
 // Prepare lets the next hugeSize bytes of the heap use huge pages, if the kernel has them. It returns ballastSize

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -40,7 +41,7 @@ func indexFirstSyncs(t *trace.Trace) map[localPath]int32 {
 // what the crash has lost although a sync had returned since.
 func (s *search) listChanges(crash persistence.Set, calls []recorder.DiskCall) (changes []string) {
 	crashedDisks, hasExecuted := s.builder.Build(crash).GetDisks(), newCutPredicate(s.graph, crash)
-	lostPaths := s.listAcknowledgedLosses(crash)
+	getLostPaths := sync.OnceValue(func() map[localPath]bool { return s.listAcknowledgedLosses(crash) })
 	for index := range calls {
 		event := &calls[index].Event
 		if event.Op.IsSync() || isRedundant(crashedDisks[event.Process], event) {
@@ -48,10 +49,10 @@ func (s *search) listChanges(crash persistence.Set, calls []recorder.DiskCall) (
 		}
 		change, path := describeChange(&calls[index]), localPath{event.Process, event.Path}
 		changes = append(changes, change)
-		if sync, isSynced := s.firstSyncs[path]; isSynced && (sync == trace.None || hasExecuted(sync)) {
+		if first, isSynced := s.firstSyncs[path]; isSynced && (first == trace.None || hasExecuted(first)) {
 			changes = append(changes, change+" after a sync")
 		}
-		if lostPaths[path] {
+		if getLostPaths()[path] {
 			changes = append(changes, change+" after a loss")
 		}
 	}

@@ -26,8 +26,8 @@ const (
 	DefaultUnitTimeout = 10 * time.Minute
 
 	tableBytes = 1 << 30
-	// batchBallastBytes makes garbage collections, each of which stops all units, rare; see journal/night-speed.md.
-	batchBallastBytes = 192 << 20
+	// ballastBytes makes garbage collections, each of which stops all units, rare; see journal/night-speed.md.
+	ballastBytes = 192 << 20
 	// jobIDLength is the number of hexadecimal digits in the ID of a local job.
 	jobIDLength = 16
 )
@@ -120,9 +120,8 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
 	}
-	if len(sources) > 1 {
-		defer runtime.KeepAlive(heap.Prepare(batchBallastBytes)) // Each small page would cost an interrupt on every core.
-	}
+	process.SetOwnTimerSlack()
+	defer runtime.KeepAlive(heap.Prepare(ballastBytes)) // Each small page would cost an interrupt on every core.
 	pool := StartPool(ctx, parallelism, execute)
 	defer pool.Wait()
 	jobs := deduplicator{pool: pool, candidates: map[candidateKey][]candidate{}}
