@@ -1,8 +1,10 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/heap"
@@ -157,31 +159,48 @@ func (o *observedSelector) SelectSchedules(ctx context.Context, classRecorder *r
 	return o.selection, err
 }
 
+// recordFirstExecution returns the trace that the selector of an undivided recording receives.
+func (s *service) recordFirstExecution(request protocol.SelectionRequest) (first *Trace, err error) {
+	_, err = s.recordStage(request, recorder.Stage{NewSelector: func(recorded *Trace) recorder.Selector {
+		selector := s.definition.newDeferringSelector(recorded)
+		first = new(*recorded) // The recorder then adds coverage.
+		return selector
+	}})
+	return first, err
+}
+
 func (s *service) continueSelection(request protocol.SelectionRequest, unitWork explore.Work) (result protocol.SelectionResult, err error) {
 	var selector observedSelector
 	progress, outcomes, err := decodeSelection(request)
 	if err != nil {
 		return result, err
 	}
-	isDeferred := request.HasStorageExecutions || !request.RetainsRaces // Otherwise the record command has completed the selection.
-	stage := recorder.Stage{FailingRaces: &recorder.FailingRaces{}, NewSelector: func(first *Trace) recorder.Selector {
+	isPart := request.Part != protocol.SelectionPart{}
+	var firstErr error
+	stage := recorder.Stage{OnlySelects: isPart, FailingRaces: &recorder.FailingRaces{}, NewSelector: func(first *Trace) recorder.Selector {
 		selector.Selector = s.definition.newSelector(first, unitWork)
-		if selector.IsDeferred = isDeferred; progress != nil {
+		selector.IsDeferred = request.HasStorageExecutions || !request.RetainsRaces // Otherwise the record command has completed it.
+		if isPart {
+			selector.GetFirst = sync.OnceValue(func() (recorded *Trace) {
+				recorded, firstErr = s.recordFirstExecution(request)
+				return cmp.Or(recorded, first)
+			})
+		}
+		if progress != nil {
 			selector.Progress, selector.Outcomes, selector.Range = *progress, outcomes, judge.Range(request.Part)
 		}
 		return &selector
 	}}
-	stage.OnlySelects = isDeferred && progress != nil && !progress.NeedsFirstExecution(judge.Range(request.Part))
 	if request.HasStorageExecutions {
 		stage.Storage, stage.DefersRaces = recorder.StorageRecordedEarlier, !request.RetainsRaces
 	}
 	executions, err := s.recordStage(request, stage)
-	switch {
+	switch err = cmp.Or(firstErr, err); {
 	case selector.Selector == nil && err != nil && !recorder.IsLateError(err):
 		return protocol.SelectionResult{FirstError: err.Error()}, nil //nolint:nilerr // The result has it.
 	case selector.Selector == nil || err != nil:
 		return result, err
-	case request.Part != protocol.SelectionPart{}:
+	case isPart:
 		return protocol.SelectionResult{Outcomes: codec.MustMarshal(selector.Outcomes)}, nil
 	case selector.selection.IsDeferred:
 		for _, part := range selector.DivideQueue() {

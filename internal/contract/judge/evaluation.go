@@ -161,7 +161,7 @@ func (e *evaluation) addResult(g *graph.Graph, result explore.Result) []confirm.
 	e.EvaluationWork += result.Work
 	for index := range result.Parts {
 		part := e.item
-		part.IsKnownClass, part.Part = true, &result.Parts[index]
+		part.IsKnownClass, part.Part, part.ExpectedWork = true, &result.Parts[index], explore.DefaultWorkBudget+partFactor*e.RecordingWork
 		e.Items = append(e.Items, part)
 	}
 	suspects, limits := confirm.GroupLeaves(g.Table, result.Leaves)

@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -58,16 +59,11 @@ func listFileHistories(t *trace.Trace) (histories map[uint64][]byte, hasSharedFi
 	return histories, hasSharedFile
 }
 
-// repeatsFileHistories reports whether each file of recorded has one writer, and the same calls as a file of first. The
-// guarantees of the bare contract concern one file each, so first has then tested them.
-func repeatsFileHistories(recorded, first *trace.Trace) bool {
+// repeatsFileHistories reports whether each file of recorded has one writer, and the same calls as a file of the first
+// execution. The guarantees of the bare contract concern one file each, so that has then tested them.
+func (p *Progress) repeatsFileHistories(recorded *trace.Trace) bool {
 	histories, hasSharedFile := listFileHistories(recorded)
-	testedHistories, _ := listFileHistories(first)
-	isTested := map[string]bool{}
-	for _, history := range testedHistories {
-		isTested[string(history)] = true
-	}
-	maps.DeleteFunc(histories, func(_ uint64, history []byte) bool { return isTested[string(history)] })
+	maps.DeleteFunc(histories, func(_ uint64, history []byte) bool { return p.FirstHistories[schedule.HashBytes(history)] })
 	return !hasSharedFile && len(histories) == 0
 }
 
@@ -77,7 +73,7 @@ func (e *evaluation) getGuarantees(usesGuarantees bool) trace.Guarantees {
 	switch {
 	case usesGuarantees && e.item.Guarantees == nil:
 		e.item.Guarantees = e.verifyGuarantees(e.selector.getFirstGuarantees())
-	case !usesGuarantees && e.item.BareGuarantees == nil && repeatsFileHistories(e.class.Trace, e.selector.first):
+	case !usesGuarantees && e.item.BareGuarantees == nil && e.selector.Progress.repeatsFileHistories(e.class.Trace):
 		e.item.BareGuarantees = new(e.selector.Progress.BareGuarantees)
 	case !usesGuarantees && e.item.BareGuarantees == nil:
 		e.item.BareGuarantees = e.verifyGuarantees(e.selector.Progress.BareGuarantees)

@@ -144,11 +144,14 @@ type Progress struct {
 	BareGuarantees trace.Guarantees
 	// FirstGuarantees is nil, or the result of Selector.getFirstGuarantees.
 	FirstGuarantees *trace.Guarantees
-	Search          *schedule.Search
-	Queue           []Item
-	Knowledge       Knowledge
-	OpenItems       []OpenItem
-	Limits          []string
+	// FirstSites has the call sites of the first execution, and FirstHistories the hashes of its listFileHistories.
+	FirstSites     map[confirm.CallSite]bool
+	FirstHistories map[schedule.Hash]bool
+	Search         *schedule.Search
+	Queue          []Item
+	Knowledge      Knowledge
+	OpenItems      []OpenItem
+	Limits         []string
 	// LatentItems and HasLatentLimit are those of the outcomes.
 	LatentItems    []Item
 	HasLatentLimit bool
@@ -161,14 +164,6 @@ type Progress struct {
 	LacksGraph, IsSearchAborted                       bool
 	ItemCount, TaskCount, ClassCount, RefutationCount int
 	Work                                              explore.Work
-}
-
-// NeedsFirstExecution reports whether the items of part may use the calls of the first execution, in a deferred selection.
-// Pairs of crashes use them only to verify the guarantees.
-func (p *Progress) NeedsFirstExecution(part Range) bool {
-	return part == Range{} || slices.ContainsFunc(p.Queue[part.Start:part.End], func(item Item) bool {
-		return !item.IsSecondCrash || item.Guarantees == nil && item.Cases == nil && p.FirstGuarantees == nil
-	})
 }
 
 func (p *Progress) isOutdated(outcome Outcome) bool {

@@ -77,7 +77,7 @@ func (e *evaluation) exploreFirstExecution() error {
 		return nil
 	}
 	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
-	_, err := e.addCauses(e.selector.first, nil)
+	_, err := e.addCauses(e.selector.GetFirst(), nil)
 	return err
 }
 
@@ -152,12 +152,12 @@ func (e *evaluation) retainNewBehavior() {
 	recorded, isNew := e.class.Trace, false
 	for index := range recorded.Calls {
 		site := confirm.GetCallSite(recorded, &recorded.Calls[index])
-		if !e.selector.isFirstSite[site] && !slices.Contains(e.readKnowledge().CallSites, site) {
+		if !e.selector.Progress.FirstSites[site] && !slices.Contains(e.readKnowledge().CallSites, site) {
 			e.getKnowledge().CallSites, isNew = append(e.getKnowledge().CallSites, site), true
 		}
 	}
 	if cause, isFound := findErrorCause(recorded); isFound && !slices.Contains(e.readKnowledge().Causes, cause) {
-		firstCause, _ := findErrorCause(e.selector.first)
+		firstCause, _ := findErrorCause(e.selector.GetFirst())
 		e.getKnowledge().Causes, isNew = append(e.getKnowledge().Causes, cause), isNew || cause != firstCause
 	}
 	if isNew {
