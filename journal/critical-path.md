@@ -32,9 +32,37 @@ The price is that the races which the recorder only judges precede the first exe
 - The fixed costs are flat. In small jobs no start-up step exceeds 3% of the samples, and all page faults together are 15%.
 - Ten times the steps, the bytes or the ranks cost at most 8 times as much for six patterns of 4 ranks and 4 steps.
 
+## The longest paths of unseen nights
+
+At f3f1928, nights 7300 to 7302 had paths of 27, 16 and 12 s. Each night's worst jobs had another cause than the last one's, so four more nights were
+ranked, one after each few changes. Reports were compared before and after each change, and are equal apart from the last row.
+
+| change | job | before | after |
+| --- | --- | --- | --- |
+| the races that the recorder only judges run in rounds of units; the sequential loop runs only if one fails | 7302-201, with 811 races; 7300-191, with 2 large ones | 10.2 s; 5.7 s | 1.1 s; 3.5 s |
+| the test of guarantees simplifies the persistence of each change, so that a query does not visit all later ones | 7301-057: its solver in the trial | 8.2 s | 0.2 s |
+| the searches for a failing pair take one class at a time, and forget the clauses of the others | 7301-006 | 14.8 s | 6.4 s |
+| without a `restart`, the root defers at 0.25 s of one class, or before a confirmation | 7301-171; 7302-031 | 8.4 s; 3.7 s | 5.1 s; 2.4 s |
+| a deferred selection continues from the root's progress; its units are half as long; a finding of the contract graphs needs no trial of the file system's layer (measured together) | 7104-093; 7301-017 | 5.1 s; 6.6 s | 2.7 s; 2.9 s |
+| a part records the first execution only on demand | 7306-234: core-seconds | 35 | 28 |
+| a barrier is proposed before the assignment that its condition uses | 7303-023: core-seconds; its fix is now tested | 69 | 26 |
+
+A failing race used to precede the executions of the program in the trace. It now follows them, so that their indexes stay valid when it is added later.
+The alternative, one join of both searches before any further execution is explored, would delay every failing job for the rare failing race.
+
+| attempt | result |
+| --- | --- |
+| one query for all violations of a guarantee | as fast as the simplification, with up to 90 times its steps, and one budget for all |
+| forgetting clauses between those queries | no gain: the cost was in the formulas |
+| dropping a learned clause after 128, 32 or 8 idle visits instead of 512 | from 3 times as fast to 8 times as slow on six jobs, without a trend |
+| deferring early with a `restart` too | 6.9 to 3.1 s for 7301-025, and 10.1 to 6.4 s for 7301-003. Left out, because a deferred job audits other restarts, and retains a further execution for a failing pair, so its counts change |
+| counting beside the search for masked failures | not built: it gains 1 to 2 s of paths that the tally keeps above 5 s, and a masked finding would waste the whole count |
+
 ## What is left
 
-- The longest paths are single items of the search, mostly the confirmation of a failing pair, and serial rounds of fix trials.
-- `check` of a median job takes about 0.8 s. The first start of the servers is 0.4 s of that, because a single job finds no other's result. Running it beside the
-  recording would need the job's models and start order before its trace exists.
-- A recording is not divisible: 256 MiB take 1.3 s or more.
+- The tally of a failing job with many unsynced versions takes 5 to 50 s in up to five rounds. Its guard is quadratic in the versions of a file: 15 MB for 48.
+- A failing pair is evaluated on the contract graph, on the first execution, on the derived one, and again by the job: 4 to 6 s in one chain.
+- The search for masked failures is one unit per execution, of up to 6 s. Its explanations would depend on a division.
+- A trial that fails has the chain of a failing job, and the next round waits for it: 3 s per round in 7305-023.
+- An election without a barrier has rounds of about ten classes, so up to eight rounds follow each other.
+- `check` of a median job takes about 0.8 s. A recording is not divisible: 256 MiB take 1.3 s or more, and the root spends 0.3 s on finding that a job is large.
