@@ -114,7 +114,8 @@ func (e *evaluation) evaluateClass() error {
 	result, err := explore.FindClasses(g.Table, task.Program{Oracle: phases}, options)
 	if errors.Is(err, explore.ErrWorkLimit) && mayDefer {
 		return errCostlyClass
-	} else if errors.Is(err, explore.ErrWorkLimit) {
+	}
+	if errors.Is(err, explore.ErrWorkLimit) {
 		result.Leaves = append(result.Leaves, explore.Leaf{Guard: guard.True, Limit: &task.LimitError{Reason: err.Error()}})
 	} else if err != nil {
 		e.addLimit(task.LimitError{Reason: err.Error()}) // The job reports a nondeterministic oracle.

@@ -90,7 +90,8 @@ func (e *Evaluation) findPair(guards []guard.Guard, condition guard.Guard) (_ pe
 		pair, answer := e.solvePassing(e.Table.And(failing, condition), e.solverBudget)
 		if answer == guard.Satisfiable {
 			return pair, answer
-		} else if answer == guard.Unknown { // The searches that exceed their budget then take two budgets in all.
+		}
+		if answer == guard.Unknown { // The searches that exceed their budget then take two budgets in all.
 			e.solverBudget, result = e.solverBudget/2, answer
 		}
 	}
