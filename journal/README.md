@@ -114,6 +114,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [The speed of a night on one machine](night-speed.md)
 - [A night on 500 workers](cluster-night.md)
 - [The figures of the first release](first-release-figures.md)
+- [The total cost of a night](night-total.md)
 - [The cost of lazy checks](check-cost.md)
 - [Cliffs of an independently written night](check-outliers.md)
 - [Ordinary workloads that were slow or unexplorable](cliffs.md)
