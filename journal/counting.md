@@ -312,6 +312,21 @@ Of the 2,400 jobs 4 remain over the budget, and 8 of the 9,000 of seeds 3001 to 
 What remains: page scrubs of 12 to 64 ranks on ten servers, record counts of 24 ranks, record logs whose records span
 several servers, journals of 16 pages, and `sw4_station_series`, whose guard names the first bad file of 96.
 
+# Fifth round: large executions
+
+[large-jobs.md](large-jobs.md) has the totals at 1,024 ranks. The corpus here is the 61 executions that did not finish inline, among 160
+broken workloads of seeds 3001 to 3024 with at least 6 ranks and no barrier.
+
+- **The factor graph takes 32,768 modules, and an attempt's work is proportional to the modules above 4,096.** A log of 32 ranks with 8,851
+  modules (99031-009) was first split on a vertex, and ran over the budget in 56 core-seconds. Each execution now takes 0.9 s of work.
+- **Inclusion and exclusion on cubes is removed**, and so is the attempt with `bisectSupport` alone. Neither finished a count of the corpus that the other
+  methods did not, so the factor graph has superseded them. The three hardest have the same outcome, in 25 core-seconds instead of 30.
+- **Inclusion and exclusion on a wide term failed.** "c and not (no page is lost)" then becomes three counts with a root per page. That finished one
+  execution of a scrub of 32 ranks in 1.3 s, but another took over 5 s, and slots of JSON gained nothing.
+
+Two of the corpus stay over the budget: a rollback journal that the factor graph finishes in 2.9 s, and a record log of 48 ranks. A longer
+first attempt would add 2 s to every count that only the search on elements finishes.
+
 # Continuations
 
 The number of parts followed the ratio of the two budgets, up to 1,024 whatever the work. A unit now explores for one default budget

@@ -39,7 +39,7 @@ The prefix of a file names its stage.
   - formula: guards become hash-consed formulas. Factoring, absorption and Shannon expansion turn a subformula per sector
     into one cube of sectors, because only sectors that occur in the same cubes can merge.
   - sparse: the graph and the terms become one DAG, whose vertices merge into modules in linear time. Components are
-    multiplied, and one that is too large for a bit matrix is split on a vertex.
+    multiplied, columns and pendants fold, and one that is too large for a bit matrix is split on a vertex.
   - dense: a component becomes the transitive closure of its order, as bit matrices. Terms that are implications become
     edges. The search runs here, and merges elements again as a subproblem shrinks.
   - factor: the alternative to dense for a component with terms; see [Method]. Each chain becomes a variable, and each root or
@@ -61,6 +61,7 @@ The prefix of a file names its stage.
   - root: a term that a counted state must not satisfy; its negation is a generalized clause.
   - column, layer: the chain of writes to one sector, and one write in it. Equal columns are not a module, but they fold into
     one chain with the same count.
+  - pendant: a module whose only predecessor is on a path, as the sizes of a file follow its creation in a journal.
   - pivot: the literal that the search branches on, the decision variable of DPLL.
   - separator: a chain whose values split a subproblem into components, taken from a greedy elimination order.
   - turn: the amount of work for which one heuristic selects pivots. Up to six alternate, as in a portfolio solver with restarts.
