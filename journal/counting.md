@@ -321,6 +321,9 @@ broken workloads of seeds 3001 to 3024 with at least 6 ranks and no barrier.
   modules (99031-009) was first split on a vertex, and ran over the budget in 56 core-seconds. Each execution now takes 0.9 s of work.
 - **Inclusion and exclusion on cubes is removed**, and so is the attempt with `bisectSupport` alone. Neither finished a count of the corpus that the other
   methods did not, so the factor graph has superseded them. The three hardest have the same outcome, in 25 core-seconds instead of 30.
+- **Guards that exhaust the work for rewriting are loaded once.** Three ranks that truncate and rewrite a file 48 times give 2.8 million words, which each
+  unit took 5 s to load: 270 core-seconds and a path of 54 s, and then lower bounds. One unit now tries the factor graph and the likely method.
+  The likely method alone lost the exact count at 32 rewrites. The work for rewriting follows `--tally-budget`; at 48 it would take 8 s, and the count 1 s.
 - **Inclusion and exclusion on a wide term failed.** "c and not (no page is lost)" then becomes three counts with a root per page. That finished one
   execution of a scrub of 32 ranks in 1.3 s, but another took over 5 s, and slots of JSON gained nothing.
 

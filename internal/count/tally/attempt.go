@@ -28,7 +28,7 @@ func (l *layout) listUncounted(countedTerms int) []int {
 
 func (u *unitRun) runAttempt(t *tallier, task attemptTask, classesHash digest.Hash) (err error) {
 	var output progress
-	switch u.policy = u.policy.scaleToSpace(t.space); {
+	switch {
 	case task.IsFirst:
 		output.StartedLayout = &t.layout
 		u.startAttempts(t, task, classesHash, &output)
@@ -50,8 +50,12 @@ func (u *unitRun) startAttempts(t *tallier, task attemptTask, classesHash digest
 	if likely != statespace.SearchPoset {
 		u.tryMethod(t, &task, statespace.SearchPoset, u.policy.inlineWork, output)
 	}
+	if likely != statespace.SearchFactors && t.HasCostlyGuards {
+		u.tryMethod(t, &task, statespace.SearchFactors, u.policy.attemptWork, output)
+	}
 	u.tryMethod(t, &task, likely, u.policy.getFirstAttemptWork(likely), output)
-	if task.IsFirst, task.Budget = false, task.Budget-u.workBudget.Work; task.CountedTerms == t.getTermCount() || task.Budget <= 0 {
+	task.IsFirst, task.Budget = false, task.Budget-u.workBudget.Work
+	if task.CountedTerms == t.getTermCount() || task.Budget <= 0 || t.HasCostlyGuards {
 		return
 	}
 	task.Budget /= int64(len(attemptMethods) - 1)
@@ -64,6 +68,9 @@ func (u *unitRun) startAttempts(t *tallier, task attemptTask, classesHash digest
 
 // tryMethod adds the counts that method finishes within workLimit to output, and advances task past them.
 func (u *unitRun) tryMethod(t *tallier, task *attemptTask, method statespace.Method, workLimit int64, output *progress) {
+	if method == statespace.SearchFactors && !t.HasCostlyGuards {
+		workLimit = max(workLimit, workLimit*int64(t.space.GetModuleCount())/factorModuleCount)
+	}
 	u.workBudget.Limit = max(1, min(task.Budget, u.workBudget.Work+workLimit))
 	for _, termCount := range t.listUncounted(task.CountedTerms) {
 		count := t.space.CountByMethod(statespace.Selection{TermCount: termCount}, method, &u.workBudget)

@@ -98,7 +98,7 @@ func (u *unitRun) advanceJob(state jobState) error {
 	if len(u.result.Children) == 0 && whole.Remainders == nil {
 		return inputError{errors.New("the outputs of the tally's units do not add up to the total")}
 	}
-	if len(u.result.Children) == 0 && !state.Layout.isComplete(&whole) {
+	if len(u.result.Children) == 0 && !state.Layout.isComplete(&whole) && !state.Layout.HasCostlyGuards {
 		u.startRound(&state, whole.Remainders[0])
 	}
 	if len(u.result.Children) > 0 {

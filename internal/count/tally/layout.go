@@ -16,6 +16,9 @@ type layout struct {
 	TermEnds []int
 	// WitnessTerms holds the first term that each distinct state of a witness satisfies.
 	WitnessTerms []int
+	// HasCostlyGuards is whether simplifying them has exhausted its share of the budget. Each further unit would repeat that
+	// work, so the first one also tries the factor graph, and no count is split.
+	HasCostlyGuards bool
 }
 
 // part is a region whose states are counted against the first TermCount terms. If that is all terms, the

@@ -16,8 +16,8 @@ const (
 	workPerBudgetUnit = 1_000_000
 	// noLimit is the countTask.Budget of a part of the total, which countTask.Allowance bounds instead.
 	noLimit = 1 << 62
-	// maxRewriteWork is the part of loading that may go into simplifying the guards.
-	maxRewriteWork = 2000 * workPerBudgetUnit
+	// Simplifying the guards may take 1/rewriteShare of the budget, or of the default budget if that is larger.
+	rewriteShare = 16
 	// noFindingFactor multiplies the default budget of a job without a finding, whose counts are its only result.
 	noFindingFactor = 30
 )
@@ -65,14 +65,8 @@ func (p policy) scaleToBudget(budget int64) policy {
 	return p
 }
 
-// attemptModuleCount is the size of a space above which the work of an attempt is proportional to it.
-const attemptModuleCount = 4096
-
-// scaleToSpace returns the policy of an attempt on space.
-func (p policy) scaleToSpace(space *statespace.Space) policy {
-	p.attemptWork = max(p.attemptWork, p.attemptWork*int64(space.GetModuleCount())/attemptModuleCount)
-	return p
-}
+// factorModuleCount is the size of a space above which the work of a search on its factor graph is proportional to it.
+const factorModuleCount = 4096
 
 // getFirstAttemptWork returns the work of the most likely method.
 func (p policy) getFirstAttemptWork(method statespace.Method) int64 {

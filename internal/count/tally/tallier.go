@@ -30,6 +30,7 @@ func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
 		return nil, inputError{err}
 	}
 	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.Rewriting)}
+	t.HasCostlyGuards = !t.space.IsFullyRewritten
 	for index, category := range classes.Categories {
 		t.Categories = append(t.Categories, Category{FindingID: category.FindingID, Reason: category.Reason, Source: category.Source})
 		t.TermEnds = append(t.TermEnds, t.space.GetTermCount(index+1))

@@ -26,7 +26,7 @@ func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int6
 	if !classes.hasCategories() {
 		return u.startJob(classes, digest.Hash{}, budget)
 	}
-	classes.Rewriting = statespace.Rewriting{RewriteWork: maxRewriteWork, SkipsFailedShapes: true}
+	classes.Rewriting = statespace.Rewriting{RewriteWork: max(budget, DefaultBudget*workPerBudgetUnit) / rewriteShare, SkipsFailedShapes: true}
 	data, err := encodeClasses(classes)
 	if err != nil {
 		return err

@@ -376,3 +376,19 @@ func TestBadInputEndsTheJob(t *testing.T) {
 		t.Errorf("a join unit without a state: the errors are %q and %v, expected an invalid blob", result.Error, err)
 	}
 }
+
+func TestCostlyGuardsAreLoadedOnce(t *testing.T) {
+	graphtest.RunOnVectors(t, 1500, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
+		f := newFixture(index, graph, 4, pairs)
+		f.classes.RewriteWork = 1
+		summary, payloads := f.runUnits(t, uint64(index), smallPolicy, 100_000)
+		if loads := slices.DeleteFunc(payloads, func(p payload) bool { return p.Classes.IsZero() }); len(loads) > 1 {
+			t.Errorf("%d units load the classes, expected at most 1", len(loads))
+		}
+		catalog, err := buildCatalog(t.Context(), graph, f.classes, 100_000, smallPolicy)
+		requireNoError(t, err)
+		if actual, expected := encodeSummary(t, summary), encodeSummary(t, f.listAll(t, catalog)); actual != expected {
+			t.Fatalf("the units report\n%s\nbut the lists add up to\n%s", actual, expected)
+		}
+	})
+}
