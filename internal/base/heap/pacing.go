@@ -13,7 +13,10 @@ import (
 const largeGarbageSize, liveHeapDivisor, scannedHeapFactor = 64 << 20, 8, 3
 
 // The minimumGarbageSize of a process that records, and of one that explores or replays; see journal/night-total.md.
-const RecorderGarbageSize, TargetGarbageSize = 32 << 20, 64 << 20
+const (
+	RecorderGarbageSize = 32 << 20
+	TargetGarbageSize   = 64 << 20
+)
 
 var prefersCollections atomic.Bool
 
