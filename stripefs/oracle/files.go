@@ -13,7 +13,7 @@ func OpenFileSystem(t trace.Indexed) (task.Program, fsview.FileSystem, error) {
 	if err != nil {
 		return task.Program{}, nil, err
 	}
-	h, err := buildHistory(t, selected, uint64(stripefs.RootID))
+	h, err := buildHistory(t, selected)
 	if err != nil {
 		return task.Program{}, nil, err
 	}

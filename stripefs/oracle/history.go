@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs"
 )
 
 // history indexes the client calls of a trace by the objects and names that they change. It does
@@ -130,9 +131,9 @@ type identityError struct {
 }
 
 // buildHistory returns an identityError if a call refers to an identity that no earlier call created.
-func buildHistory(t trace.Indexed, selected contract, rootID uint64) (*history, error) {
+func buildHistory(t trace.Indexed, selected contract) (*history, error) {
 	h := newHistory(t, selected)
-	return h, h.indexCalls(rootID)
+	return h, h.indexCalls(uint64(stripefs.RootID))
 }
 
 func newHistory(t trace.Indexed, selected contract) *history {

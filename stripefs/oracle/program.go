@@ -43,7 +43,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 	if t.FindFault() != trace.None || t.FindFaultMark(trace.NextJob) != trace.None {
 		return buildFaultProgram(t, selected)
 	}
-	h, err := buildHistory(t, selected, uint64(stripefs.RootID))
+	h, err := buildHistory(t, selected)
 	if err != nil {
 		return task.Program{}, err
 	}
@@ -54,7 +54,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 	directories, recoveryScenarios := h.indexCheckpoints(), []task.Scenario{h.buildRecoveryScenario()}
 	commitScenarios := slices.Concat(h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories))
 	if selected != commitContract {
-		promised, err := buildHistory(t, commitContract, uint64(stripefs.RootID))
+		promised, err := buildHistory(t, commitContract)
 		if err != nil {
 			return task.Program{}, err
 		}

@@ -82,7 +82,7 @@ func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, err := buildHistory(indexed, commitContract, uint64(stripefs.RootID))
+	h, err := buildHistory(indexed, commitContract)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error)
 	if err != nil {
 		return nil, err
 	}
-	h, err := buildHistory(indexed, commitContract, uint64(stripefs.RootID))
+	h, err := buildHistory(indexed, commitContract)
 	if err != nil {
 		return nil, err
 	}

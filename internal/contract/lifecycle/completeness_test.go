@@ -236,7 +236,7 @@ func TestSecondCrashesCoverAllRanksFilesAndSectors(t *testing.T) {
 	if err := errors.Join(local.WriteAt(writes[0].Path, []byte("damage"), writes[0].Offset), second.buildGraph()); err != nil {
 		t.Fatal(err)
 	}
-	if category, _, err := second.findFailure(); category.Finding == nil {
+	if category, err := second.findFailure(); category.Finding == nil {
 		t.Errorf("the result is %+v with the error %v, expected a finding", category, err)
 	}
 }

@@ -199,7 +199,7 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 	if traceRecovery(other.recovered.GetDisks(), s.program.Recover); other.buildGraph() != nil {
 		return
 	}
-	if category, _, err := other.findFailure(); err == nil && category.Finding == nil && category.Limit == nil {
+	if category, err := other.findFailure(); err == nil && category.Finding == nil && category.Limit == nil {
 		change := second.recovery[index]
 		finding.AttributeToSite(found, task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Site: change.Site})
 		found.Fix += fmt.Sprintf(" Its %s of %s leaves content that a later crash exposes.", change.Event.Op, change.Event.Path)

@@ -59,7 +59,7 @@ func (r *Runner) findPlacement(request protocol.ReplayRequest, scenario *scenari
 		seconds = append(seconds, second)
 	}
 	for _, second := range seconds {
-		if category, _, err := second.findFailure(); category.Finding != nil || err != nil {
+		if category, err := second.findFailure(); category.Finding != nil || err != nil {
 			return second.scenario
 		} else if category.Limit != nil {
 			scenario = second.scenario

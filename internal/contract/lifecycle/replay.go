@@ -84,7 +84,7 @@ func (s *secondTrace) replayCrash(whole *task.Scenario, request protocol.ReplayR
 			return result, fmt.Errorf("second crash: %w", err)
 		}
 	} else {
-		category, _, err := s.findFailure()
+		category, err := s.findFailure()
 		if category.Limit != nil {
 			result.Limits = append(result.Limits, *category.Limit)
 		}

@@ -148,9 +148,9 @@ func (s *secondTrace) getDigest() string {
 }
 
 // findFailure is the first result of findFailures with the default budget, or the zero category.
-func (s *secondTrace) findFailure() (found explain.Category, runCount int64, err error) {
-	categories, runCount, err := s.findFailures(0)
-	return append(categories, explain.Category{})[0], runCount, err
+func (s *secondTrace) findFailure() (explain.Category, error) {
+	categories, _, err := s.findFailures(0)
+	return append(categories, explain.Category{})[0], err
 }
 
 // findFailures evaluates all second crashes. It returns the findings, the one with the earliest witness

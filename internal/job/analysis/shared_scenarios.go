@@ -68,7 +68,7 @@ func PassSharedScenarios(ctx context.Context, spec job.Spec, unit job.Unit, envi
 		return job.Result{}, err
 	}
 	return executeClassUnit(ctx, spec, unit, environment, func(u *classUnit) (job.Result, error) {
-		_, err := u.requestLifecycle(protocol.LifecycleRequest{RunBudget: spec.Options.RunBudget})
+		_, err := u.requestLifecycle(protocol.LifecycleRequest{RunBudget: spec.Options.RunBudget, HasOnlySharedScenarios: true})
 		return job.Result{}, err
 	})
 }

@@ -114,6 +114,8 @@ type LifecycleRequest struct {
 	DefersClassSearch bool
 	// With a ShardCount, the built-in scenarios run only on the representatives whose number is Shard modulo that.
 	Shard, ShardCount int
+	// HasOnlySharedScenarios omits the scenarios without a task.Scenario.SharedKey.
+	HasOnlySharedScenarios bool
 	// PassedScenarios need not run.
 	PassedScenarios PassedScenarios `cbor:",omitempty"`
 	// Part, if not nil, is the only work of the request.
