@@ -3,6 +3,7 @@ package secondcrash
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -62,7 +63,7 @@ func appendVariables(base *persistence.Graph, counts variableCounts) (*persisten
 			Op: op, Process: server, Call: trace.None, Site: trace.None, Path: path, Offset: int64(offset), Data: data,
 		}
 	}
-	sectors := make([]byte, counts.losses*trace.MinSectorSize)
+	sectors := heap.GetZeros(counts.losses * trace.MinSectorSize)
 	for _, server := range []int32{lossServer, lossServer + 1} {
 		t.Setup = append(t.Setup, newEvent(trace.Create, server, 0, nil), newEvent(trace.Truncate, server, len(sectors), nil))
 	}
