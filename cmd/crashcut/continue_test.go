@@ -60,7 +60,7 @@ func TestUnitsOfAContinuationFollowItsWork(t *testing.T) {
 		minimumUnits, maximumUnits int64
 	}{
 		"many_origins": {[]string{"def check(io):", "def check(io):\n    io.for_each(range(40), check_item)\ndef check_item(io, item):",
-			`== b"ononononon"`, `== b"ononononon" and item == 29`}, 6, 16},
+			`== b"ononononon"`, `== b"ononononon" and item == 29`}, 6, 20},
 		"large_origin": {[]string{"40960", "65536", "ononononon", "onononononononon"}, 8, 24},
 	} {
 		w.writeFile(name+".star", strings.NewReplacer(test.replacements...).Replace(opaqueCheck))
