@@ -2,10 +2,8 @@ package explicit
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
@@ -38,14 +36,7 @@ func (t *tally) loadSecondCrashes(ctx context.Context, unit job.Unit, environmen
 	if len(unit.Blobs) == 0 {
 		return nil
 	}
-	encoded, err := job.ReadBlob(ctx, environment, unit.Blobs[0])
-	if err == nil {
-		err = codec.Unmarshal(encoded, &t.secondCrashes)
-	}
-	if err != nil {
-		return fmt.Errorf("read the second crashes in blob %s: %w", unit.Blobs[0], err)
-	}
-	return nil
+	return job.DecodeBlob(ctx, environment, unit.Blobs[0], &t.secondCrashes)
 }
 
 // findRestartWitness returns the first witness with the persist nodes of state, or nil.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 )
 
@@ -23,6 +24,18 @@ func ReadBlob(ctx context.Context, environment Environment, hash digest.Hash) ([
 		return nil, err
 	}
 	return os.ReadFile(path)
+}
+
+// DecodeBlob decodes the blob with the given hash into the value that pointer refers to.
+func DecodeBlob(ctx context.Context, environment Environment, hash digest.Hash, pointer any) error {
+	encoded, err := ReadBlob(ctx, environment, hash)
+	if err == nil {
+		err = codec.Unmarshal(encoded, pointer)
+	}
+	if err != nil {
+		return fmt.Errorf("read the %T in blob %s: %w", pointer, hash, err)
+	}
+	return nil
 }
 
 // ReadOutputFile returns the content of a file that submitted code has written. It refuses a symbolic link, which could name

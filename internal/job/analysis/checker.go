@@ -89,14 +89,6 @@ type checkerUnit struct {
 
 var errUnitDeadline = errors.New("the unit has reached its deadline")
 
-func (u *classUnit) loadValue(hash digest.Hash, value any) error {
-	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
-	if err != nil {
-		return err
-	}
-	return codec.Unmarshal(encoded, value)
-}
-
 // startCheckerSearch follows the exploration of the target, if the trace has one.
 func (u *classUnit) startCheckerSearch(state checkerState) (job.Result, error) {
 	if !u.spec.Target.IsZero() {
@@ -108,7 +100,7 @@ func (u *classUnit) startCheckerSearch(state checkerState) (job.Result, error) {
 		if u.closeTarget(client); err != nil {
 			return job.Result{}, err
 		}
-		if state.Files, err = u.environment.PutBlob(u.ctx, codec.MustMarshal(description)); err != nil {
+		if state.Files, err = u.encodeBlob(description); err != nil {
 			return job.Result{}, err
 		}
 	}
@@ -125,7 +117,7 @@ func (c *checkerUnit) openSource() (readset.Source, error) {
 		return image.NewBuilder(g), nil
 	}
 	var description fileview.Description
-	if err := c.loadValue(c.Files, &description); err != nil {
+	if err := c.decodeBlob(c.Files, &description); err != nil {
 		return nil, err
 	}
 	recorded, err := trace.ReadFile(c.tracePath)
@@ -160,7 +152,7 @@ func (u *classUnit) runWithChecker(state checkerState, execute func(*checkerUnit
 
 func (u *classUnit) executeCheckerRuns(part checkerRuns) (job.Result, error) {
 	var state checkerState
-	if err := u.loadValue(part.State, &state); err != nil {
+	if err := u.decodeBlob(part.State, &state); err != nil {
 		return job.Result{}, err
 	}
 	return u.runWithChecker(state, func(c *checkerUnit) (job.Result, error) {
@@ -168,7 +160,7 @@ func (u *classUnit) executeCheckerRuns(part checkerRuns) (job.Result, error) {
 		if err != nil {
 			return job.Result{}, err
 		}
-		hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(checkerOutput{part.First, runs, c.runner.Timing}))
+		hash, err := u.encodeBlob(checkerOutput{part.First, runs, c.runner.Timing})
 		part.First += len(runs)
 		return job.Result{Outputs: []digest.Hash{hash}, Children: c.splitRuns(part, len(runs)/2+1)}, err
 	})
@@ -176,14 +168,14 @@ func (u *classUnit) executeCheckerRuns(part checkerRuns) (job.Result, error) {
 
 func (u *classUnit) executeCheckerStep(stateHash digest.Hash) (job.Result, error) {
 	var state checkerState
-	if err := u.loadValue(stateHash, &state); err != nil {
+	if err := u.decodeBlob(stateHash, &state); err != nil {
 		return job.Result{}, err
 	}
 	var outputs []checkerOutput
 	for _, hash := range u.blobs {
 		if !slices.Contains(state.listBlobs(stateHash), hash) {
 			outputs = append(outputs, checkerOutput{})
-			if err := u.loadValue(hash, &outputs[len(outputs)-1]); err != nil {
+			if err := u.decodeBlob(hash, &outputs[len(outputs)-1]); err != nil {
 				return job.Result{}, err
 			}
 		}
@@ -252,7 +244,7 @@ func (c *checkerUnit) isPastDeadline() bool { return c.hasProgressed && time.Now
 // storeState returns the units that run the current round in parts of partLength, and then continue.
 func (c *checkerUnit) storeState(partLength int) (job.Result, error) {
 	c.Timing = c.Timing.MergeTiming(c.runner.Timing)
-	hash, err := c.environment.PutBlob(c.ctx, codec.MustMarshal(c.checkerState))
+	hash, err := c.encodeBlob(c.checkerState)
 	step := checkerStepKind.NewUnit(hash, c.listBlobs(hash)...)
 	if len(c.Search.Round) == 0 {
 		return job.Result{Children: []job.Unit{step}}, err

@@ -8,7 +8,6 @@ import (
 	"math/big"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -107,7 +106,7 @@ func (u *classUnit) executeTotal(struct{}) (job.Result, error) {
 
 // storeOutput returns the result that passes output to the join unit.
 func (u *classUnit) storeOutput(output shardResult) (job.Result, error) {
-	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(output))
+	hash, err := u.encodeBlob(output)
 	return job.Result{Outputs: []digest.Hash{hash}}, err
 }
 
@@ -160,8 +159,8 @@ func (u *classUnit) joinShards(shards []shardResult, precount tally.Precount) (j
 	var samples []sample
 	for _, explored := range shards {
 		explorations, samples = append(explorations, explored.Exploration), append(samples, explored.Samples...)
+		u.passingLifecycle = cmp.Or(u.passingLifecycle, explored.PassingLifecycle)
 	}
-	u.passingLifecycle = cmp.Or(u.passingLifecycle, mergeLifecycleProgress(shards))
 	table := guard.NewTable(u.graph)
 	classes, err := explore.ImportShards(table, explorations...)
 	if err != nil {

@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
 )
@@ -23,7 +22,7 @@ func (u *classUnit) scheduleParts(explored shardResult, auditShard shard) (job.R
 	if err != nil || len(parts) == 0 {
 		return result, err
 	}
-	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(parts))
+	hash, err := u.encodeBlob(parts)
 	for index := range parts {
 		arguments := partArguments{index, whole.getSubshard(index+1, len(parts)+1), auditShard.getSubshard(index, len(parts))}
 		result.Children = append(result.Children, partsKind.NewUnit(arguments, hash))

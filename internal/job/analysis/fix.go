@@ -206,25 +206,17 @@ func (u *fixUnit) startRound(search fixSearch) (job.Result, error) {
 func joinRound(ctx context.Context, _ job.Spec, unit job.Unit, environment job.Environment, searchHash digest.Hash) (job.Result, error) {
 	u := &fixUnit{ctx: ctx, environment: environment}
 	var search fixSearch
-	if err := u.readRecord(searchHash, &search); err != nil {
+	if err := job.DecodeBlob(ctx, environment, searchHash, &search); err != nil {
 		return job.Result{}, err
 	}
 	for _, hash := range unit.Unwrap(nil, searchHash).Blobs {
 		var trial *repair.Trial
-		if err := u.readRecord(hash, &trial); err != nil || trial == nil {
+		if err := job.DecodeBlob(ctx, environment, hash, &trial); err != nil || trial == nil {
 			return job.Result{Advice: search.Untested}, err
 		}
 		search.Trials = append(search.Trials, *trial)
 	}
 	return u.startRound(search)
-}
-
-func (u *fixUnit) readRecord(hash digest.Hash, record any) error {
-	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
-	if err != nil {
-		return err
-	}
-	return codec.Unmarshal(encoded, record)
 }
 
 func isTargetError(err error) bool {

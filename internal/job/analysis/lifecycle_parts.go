@@ -1,10 +1,8 @@
 package analysis
 
 import (
-	"fmt"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -41,14 +39,7 @@ type restartOutput struct {
 }
 
 func (u *classUnit) decodeBlob(hash digest.Hash, decoded any) error {
-	encoded, err := job.ReadBlob(u.ctx, u.environment, hash)
-	if err == nil {
-		err = codec.Unmarshal(encoded, decoded)
-	}
-	if err != nil {
-		return fmt.Errorf("read the %T in blob %s: %w", decoded, hash, err)
-	}
-	return nil
+	return job.DecodeBlob(u.ctx, u.environment, hash, decoded)
 }
 
 // listRestartUnits returns a unit for each of u.lifecycleParts.
@@ -66,9 +57,7 @@ func (u *classUnit) listRestartUnits(parentPath []int) (units []job.Unit, err er
 // suspendExplanation returns the result that searches u.lifecycleParts. Only its join reports the findings that
 // must be grouped with all others of the execution.
 func (u *classUnit) suspendExplanation(explanation *explain.Explanation, precount tally.Precount) (job.Result, error) {
-	hash, err := u.environment.PutBlob(u.ctx, codec.MustMarshal(suspendedExplanation{
-		explanation.Guards, explanation.Categories, precount, u.summary.Findings,
-	}))
+	hash, err := u.encodeBlob(suspendedExplanation{explanation.Guards, explanation.Categories, precount, u.summary.Findings})
 	if u.summary.Findings = slices.DeleteFunc(u.summary.Findings, finding.HasScheduleDependentID); err != nil {
 		return job.Result{}, err
 	}

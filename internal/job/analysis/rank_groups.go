@@ -92,11 +92,3 @@ func (u *classUnit) repeatWithoutRankGroups(results []shardResult, precount tall
 	}
 	return job.Result{Children: []job.Unit{shardKind.NewUnit(wholeShard)}, Join: new(joinKind.NewUnit(struct{}{}, hashes...))}, nil
 }
-
-// mergeLifecycleProgress returns the speculative search of the life cycle, or nil.
-func mergeLifecycleProgress(results []shardResult) (merged *protocol.LifecycleResult) {
-	for _, explored := range results {
-		merged = cmp.Or(merged, explored.PassingLifecycle)
-	}
-	return merged
-}

@@ -11,7 +11,7 @@ func TestFailingScenarioShardDiscardsTheSpeculativeSearch(t *testing.T) {
 	for _, last := range []protocol.LifecycleProgress{passed, {}} {
 		results := []shardResult{{ScenarioProgress: &passed}, {PassingLifecycle: &protocol.LifecycleResult{}}, {ScenarioProgress: &last}}
 		addScenarioShards(results)
-		if merged := mergeLifecycleProgress(results); (merged != nil) != last.HasPassedScenarios || merged != nil && merged.RunCount != 4 {
+		if merged := results[1].PassingLifecycle; (merged != nil) != last.HasPassedScenarios || merged != nil && merged.RunCount != 4 {
 			t.Errorf("with the last shard %+v, the result is %+v", last, merged)
 		}
 	}

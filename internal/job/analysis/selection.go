@@ -159,11 +159,7 @@ func (a selectionArguments) readRequest(
 	}
 	outputs := make([]selectionOutput, len(blobs))
 	for index, hash := range blobs {
-		data, err := job.ReadBlob(ctx, environment, hash)
-		if err == nil {
-			err = codec.Unmarshal(data, &outputs[index])
-		}
-		if err != nil {
+		if err := job.DecodeBlob(ctx, environment, hash, &outputs[index]); err != nil {
 			return request, err
 		}
 	}
