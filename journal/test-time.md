@@ -45,6 +45,25 @@ their timeouts overlap; that gain was not measured by itself.
 The tests of `sdk/check` and `lifecycle` that change a package's limits stay sequential. `test/mutants`, `cmd/crashcut` and
 `test/designs` take 500 to 650 core-seconds each, with their child processes.
 
+## Long tests
+The tests grew to about 140 core-minutes, of which `test/mutants`, `cmd/crashcut` and `test/designs` took 104. `make test` now passes
+`-short`. Each test was then timed alone, as the processor time of its process tree, because its elapsed time mostly measures its wait for a core.
+
+| option | result |
+| --- | --- |
+| `-short` alone | not enough: most tests of `test/mutants` and `cmd/crashcut` ignored it, and the other packages still took about 18 core-minutes |
+| a list of test names in the Makefile | not built: a renamed test would silently leave the list |
+| `testing.Short` in each long test | not built: `make race` passes `-short`, and would lose those tests |
+| `testutil.SkipLongTest`, which skips nothing under the race detector | chosen |
+
+| `make test` in a fresh clone, without root, at a load average of 45 to 100 | wall | core-seconds |
+| --- | --- | --- |
+| 8 cores, empty build cache | 4:51 | 1,276 |
+| 8 cores, second run | 2:53 | 803 |
+| 2 cores, empty build cache, an earlier commit | 16:10 | 1,128 |
+
+No fault scenario has changed. `-short` selects two of them: five coordinators, and a coordinator that reads without a quorum.
+
 ## What the slow runs found
 On two cores, the explicit engine reported a false finding for two mutants with hidden state. It confirmed a witness in
 the process that held that state, and rejected the target only by chance. A witness now replays in a new process.
