@@ -73,16 +73,25 @@ func copyCheck(loaded *script.Script, isEligible func(*syntax.DefStmt) bool) (tr
 	return tree, check
 }
 
+// findDefinition returns the resolved statement that defines the function name, and its index in the main file of loaded, or nil.
+func findDefinition(loaded *script.Script, name string) (int, *syntax.DefStmt) {
+	function := loaded.GetFunction(name)
+	for index, statement := range loaded.Modules[len(loaded.Modules)-1].Syntax.Stmts {
+		definition, isDefinition := statement.(*syntax.DefStmt)
+		if function != nil && isDefinition && definition.Def.String() == function.Position().String() {
+			return index, definition
+		}
+	}
+	return 0, nil
+}
+
 // copyFunction is copyCheck for any function, which keeps its name.
 func copyFunction(loaded *script.Script, name string, isEligible func(*syntax.DefStmt) bool) (*syntax.File, *syntax.DefStmt) {
-	function, main := loaded.GetFunction(name), loaded.Modules[len(loaded.Modules)-1]
-	index := slices.IndexFunc(main.Syntax.Stmts, func(statement syntax.Stmt) bool {
-		definition, isDefinition := statement.(*syntax.DefStmt)
-		return function != nil && isDefinition && definition.Def.String() == function.Position().String() && isEligible(definition)
-	})
-	if index < 0 {
+	index, original := findDefinition(loaded, name)
+	if original == nil || !isEligible(original) {
 		return nil, nil
 	}
+	main := loaded.Modules[len(loaded.Modules)-1]
 	// A syntax tree can be resolved only once.
 	tree, err := main.Syntax.Options.Parse(main.Syntax.Path, strings.TrimPrefix(string(loaded.Source.Files[main.Syntax.Path]), "\uFEFF"), 0)
 	if err != nil {
@@ -137,6 +146,11 @@ func findIterable(definition *syntax.DefStmt) (iterable *syntax.Expr, loop *synt
 // isIndependentLoop reports whether definition, which is resolved, has one parameter, and a body of one loop that runs to its
 // end and in which each iteration reads only the local variables that it has assigned itself.
 func isIndependentLoop(definition *syntax.DefStmt) bool {
+	return isIndependentLoopOver(definition, false)
+}
+
+// isIndependentLoopOver is isIndependentLoop. With mayReadItems, the items may depend on the parameter.
+func isIndependentLoopOver(definition *syntax.DefStmt, mayReadItems bool) bool {
 	statementCount := len(definition.Body)
 	if comment, isExpression := definition.Body[0].(*syntax.ExprStmt); isExpression {
 		if _, isLiteral := comment.X.(*syntax.Literal); isLiteral {
@@ -152,7 +166,7 @@ func isIndependentLoop(definition *syntax.DefStmt) bool {
 		return false
 	}
 	a := &assignmentAnalysis{parameter: parameter.Name, isIndependent: true}
-	a.visitExpression(*iterable, map[string]bool{})
+	a.visitExpression(*iterable, map[string]bool{parameter.Name: mayReadItems})
 	if assigned := (map[string]bool{parameter.Name: true}); loop != nil {
 		a.visitTarget(loop.Vars, assigned)
 		a.visitBlock(loop.Body, assigned, false)

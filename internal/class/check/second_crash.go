@@ -49,10 +49,12 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 		var group *RankGroup
 		if ranks := crash.GetRanks(); ranks != nil {
 			restart, group = c.DivideRestart(restart), c.NewRankGroup(ranks)
-			group.isDependent = group.isDependent || len(restart.ArgumentLists) == 1
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: group.getFilter()}
 		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, SaveCheckpoint: restart.SaveCheckpoint, Crash: crash}
+		if group != nil && len(restart.ArgumentLists) == 1 && !c.confineListing(group, &call, &options) {
+			group.isDependent = true
+		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		outcome := restartOutcome{overlay: overlay, hasFailed: task.Always, group: group, crash: crash}
 		if group != nil && group.isDependent {

@@ -8,6 +8,7 @@ import (
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
+	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -25,6 +26,11 @@ type RestartOptions struct {
 	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
 	// Crash, unless nil, interrupts restart, which then runs again.
 	Crash changelog.Crash
+	// ListingLoop, unless nil, is a loop over names that runs only for those which BeginEntry accepts. That gets one of
+	// GroupCount equal shares of the steps.
+	ListingLoop *syntax.ForStmt
+	BeginEntry  func(name string) bool
+	GroupCount  int
 }
 
 // restartState is what an evaluator of restart has besides the Overlay.
@@ -106,7 +112,7 @@ func (p *Program) EvaluateRestart(
 					return starlark.None
 				}
 				// The call does not depend on the others, and may take an equal share of their steps.
-				e.stepCount = stepLimit - stepLimit/len(argumentLists)
+				e.stepCount = stepLimit - stepLimit/max(len(argumentLists), options.GroupCount)
 			}
 			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
 		}

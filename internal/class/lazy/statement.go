@@ -73,6 +73,9 @@ func (e *evaluator) executeFor(loop *syntax.ForStmt) value {
 	iterable := e.evaluateExpression(loop.X)
 	e.position = loop.For
 	return e.iterateValue(iterable, e.observeLoop(loop, iterable, func(element value, exit *junction) value {
+		if e.restart != nil && loop == e.restart.ListingLoop && !e.restart.BeginEntry(string(element.(starlark.String))) {
+			return starlark.None
+		}
 		e.assignValue(loop.For, loop.Vars, element)
 		return e.executeLoopBody(loop.Body, exit)
 	}))

@@ -109,7 +109,7 @@ func (s *search) searchScriptRestart(request protocol.LifecycleRequest) {
 }
 
 func (s *search) listRankGroups() [][]int {
-	if s.program.SelectRanks == nil || s.result.Progress.HasDependentRanks {
+	if s.result.Progress.HasDependentRanks {
 		return [][]int{nil}
 	}
 	return secondcrash.ListRankGroups(s.graph.Trace)

@@ -54,7 +54,8 @@ type Evaluation struct {
 // ListRankGroups returns values of explore.Options.Ranks that together cover a script. The only one is nil
 // if its ranks cannot be evaluated apart.
 func ListRankGroups(recorded *trace.Trace) [][]int {
-	if _, mayRunByRank := script.DescribeRestart(recorded.Workload); mayRunByRank {
+	_, mayRunByRank := script.DescribeRestart(recorded.Workload)
+	if mayRunByRank || script.FindListingLoop(script.ParseRestart(recorded.Workload)) != nil {
 		if groups := ownership.GroupRanks(recorded, rankGroupSize); groups != nil {
 			return groups
 		}
