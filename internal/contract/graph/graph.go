@@ -25,6 +25,11 @@ type Graph struct {
 // Build returns the contract graph of the class of recorded, under recorded.System.Guarantees. Changes that do not
 // commute have their recorded order. edges are those of the class beyond program order and barriers.
 func Build(recorded *trace.Trace, edges []Edge) (*Graph, error) {
+	return BuildWith(recorded, edges, persistence.Build)
+}
+
+// BuildWith is Build with another function for persistence.Build, which may append events to the trace of the graph.
+func BuildWith(recorded *trace.Trace, edges []Edge, build func(*trace.Trace) (*persistence.Graph, error)) (*Graph, error) {
 	calls := locateCalls(recorded)
 	if err := applyEdges(recorded, calls, edges); err != nil {
 		return nil, err
@@ -34,7 +39,7 @@ func Build(recorded *trace.Trace, edges []Edge) (*Graph, error) {
 		return nil, err
 	}
 	g, e := &Graph{history: h, comparisons: map[string]guard.Guard{}}, newEncoder(h)
-	if g.Graph, err = persistence.Build(e.encodeTrace(edges)); err != nil {
+	if g.Graph, err = build(e.encodeTrace(edges)); err != nil {
 		return nil, fmt.Errorf("contract graph: %w", err)
 	}
 	for _, marked := range e.markers {

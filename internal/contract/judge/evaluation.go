@@ -97,7 +97,7 @@ func (e *evaluation) evaluateClass() error {
 		options.RunBudget /= bareBudgetDivisor
 		options.WorkLimit = bareWorkPerRun*min(options.RunBudget, 1<<32) + confirmationFactor*e.RecordingWork
 	}
-	g, err := e.buildGraph()
+	g, err := graph.Build(e.class.Trace, e.class.Edges)
 	if errors.Is(err, graph.ErrUnsupported) {
 		e.LacksGraph = true
 		e.retainNewBehavior()
@@ -145,15 +145,9 @@ func (e *evaluation) evaluateClass() error {
 	return err
 }
 
-func (e *evaluation) buildGraph() (*graph.Graph, error) {
-	g, err := graph.Build(e.class.Trace, e.class.Edges)
-	if err == nil {
-		e.EvaluationWork += MeasureRecording(g.Trace) / 2
-	}
-	return g, err
-}
-
+// buildPhases also charges the work of building g.
 func (e *evaluation) buildPhases(g *graph.Graph) (phases []task.Phase, isComplete bool) {
+	e.EvaluationWork += MeasureRecording(g.Trace) / 2
 	return e.selector.oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem())
 }
 

@@ -46,7 +46,7 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	if e.item.Latent != nil || e.item.FailingAssertions != nil {
 		options.WorkBudget = 0
 	}
-	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.buildGraph, func(g *graph.Graph) []task.Phase {
+	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.class.Edges, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
 	}, passing, e.item.Cases, options)

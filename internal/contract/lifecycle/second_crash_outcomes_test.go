@@ -223,10 +223,9 @@ func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pa
 	if pairCount == 0 {
 		return 0, 0
 	}
-	newGraph := func() (*graph.Graph, error) { return graph.Build(recorded, nil) }
 	for name, evaluation := range map[string]*secondcrash.Evaluation{
 		"execution":      testutil.RequireValue(secondcrash.EvaluateExecution(g, program, guard.Exported{}, explore.Options{}))(t),
-		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, newGraph, buildContractPhases, guard.Exported{}, nil, explore.Options{}))(t),
+		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, nil, buildContractPhases, guard.Exported{}, nil, explore.Options{}))(t),
 	} {
 		missed := maps.Clone(expected)
 		for _, leaf := range evaluation.Leaves {
@@ -269,11 +268,10 @@ func TestDeferredCasesHaveTheFailureAtEachPosition(t *testing.T) {
 	t.Parallel()
 	for position := range 10 {
 		g, _ := recordScript(t, fmt.Sprintf(scannedLogSource, position%2, position))
-		newGraph := func() (*graph.Graph, error) { return graph.Build(g.Trace, nil) }
 		pending, evaluationCount, failingCount := []*secondcrash.CaseSet{nil}, 0, 0
 		for ; len(pending) > 0; pending, evaluationCount = pending[1:], evaluationCount+1 {
 			options := explore.Options{Ranks: []int{position % 2}, WorkBudget: 1}
-			evaluation := testutil.RequireValue(secondcrash.EvaluateContract(g.Trace, newGraph, buildContractPhases, guard.Exported{}, pending[0], options))(t)
+			evaluation := testutil.RequireValue(secondcrash.EvaluateContract(g.Trace, nil, buildContractPhases, guard.Exported{}, pending[0], options))(t)
 			for _, deferred := range evaluation.DeferredCases {
 				pending = append(pending, &deferred)
 			}

@@ -63,27 +63,27 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 	return [][]int{nil}
 }
 
-// EvaluateContract evaluates the pairs whose first crash is one of a contract graph. It calls newGraph for a graph that
-// it may change, and buildPhases for the phases that read it.
+// EvaluateContract evaluates the pairs whose first crash is one of the contract graph of recorded and edges. It calls
+// buildPhases for the phases that read that.
 // It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
 // cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget and
 // Ranks apply.
 func EvaluateContract(
-	recorded *trace.Trace, newGraph func() (*graph.Graph, error), buildPhases func(*graph.Graph) []task.Phase,
+	recorded *trace.Trace, edges []graph.Edge, buildPhases func(*graph.Graph) []task.Phase,
 	domain guard.Exported, cases *CaseSet, options explore.Options,
 ) (*Evaluation, error) {
 	var g *graph.Graph
 	e, err := evaluatePairs(recorded, domain, cases, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+		var added variables
 		var err error
-		if g, err = newGraph(); err != nil {
-			return nil, variables{}, task.Program{}, err
+		g, err = graph.BuildWith(recorded, edges, func(base *trace.Trace) (extended *persistence.Graph, err error) {
+			extended, added, err = appendVariables(base, counts)
+			return extended, err
+		})
+		if err != nil {
+			return nil, added, task.Program{}, err
 		}
-		program := task.Program{Oracle: buildPhases(g)}
-		extended, added, err := appendVariables(g.Graph, counts)
-		if err == nil {
-			g.Graph, g.Table = extended, guard.NewTable(extended)
-		}
-		return g.Table, added, program, err
+		return g.Table, added, task.Program{Oracle: buildPhases(g)}, nil
 	})
 	if err == nil {
 		e.Graph = g
@@ -96,7 +96,7 @@ func EvaluateExecution(
 	recorded *persistence.Graph, program task.Program, domain guard.Exported, options explore.Options,
 ) (*Evaluation, error) {
 	return evaluatePairs(recorded.Trace, domain, nil, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
-		extended, added, err := appendVariables(recorded, counts)
+		extended, added, err := appendVariables(recorded.Trace, counts)
 		if err != nil {
 			return nil, added, program, err
 		}
@@ -136,7 +136,7 @@ func evaluatePairs(
 	recorded *trace.Trace, domain guard.Exported, cases *CaseSet, options explore.Options,
 	prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
 ) (*Evaluation, error) {
-	h, counts, earlierWork := newHistory(recorded), estimateCounts(recorded), explore.Work(0)
+	h, counts, earlierWork := newHistory(recorded), estimateCounts(recorded, options.Ranks), explore.Work(0)
 	for {
 		table, added, program, err := prepare(counts)
 		if err != nil {

@@ -1,6 +1,7 @@
 package secondcrash
 
 import (
+	"cmp"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/heap"
@@ -15,14 +16,16 @@ func (c variableCounts) exceedsCounts(limits variableCounts) bool {
 	return c.steps > limits.steps || c.losses > limits.losses
 }
 
-// estimateCounts returns enough variables for a restart that repeats recorded twice. An evaluation that needs more is repeated.
-func estimateCounts(recorded *trace.Trace) variableCounts {
-	const reservedStepCount, reservedLossCount = 256, 2048
-	counts := variableCounts{reservedStepCount, reservedLossCount}
+// estimateCounts returns enough variables for a restart that repeats twice the share of recorded that ranks have, or all if
+// that is empty. An evaluation that needs more is repeated.
+func estimateCounts(recorded *trace.Trace, ranks []int) variableCounts {
+	const spareStepCount, spareLossCount = 256, 2048
+	pageCount, rankCount := 0, len(recorded.Processes)-len(recorded.Servers)
 	for index := range recorded.Calls {
-		counts.steps, counts.losses = counts.steps+2, counts.losses+2*(1+len(recorded.Calls[index].Data)/trace.PageSize)
+		pageCount += 1 + len(recorded.Calls[index].Data)/trace.PageSize
 	}
-	return counts
+	getShare := func(count int) int { return 2 * count * cmp.Or(len(ranks), rankCount) / max(1, rankCount) }
+	return variableCounts{spareStepCount + getShare(len(recorded.Calls)), spareLossCount + getShare(pageCount)}
 }
 
 // variables are the nodes that follow those of the first crash: one event, the losses, and then an event and a node per step.
@@ -41,11 +44,11 @@ func (v variables) getStepNode(index int) persistence.Node {
 	return v.getLossNode(v.losses) + 1 + 2*persistence.Node(index)
 }
 
-// appendVariables returns base with two more servers, whose micro-operations are the variables. The nodes and the
+// appendVariables returns the graph of base with two more servers, whose micro-operations are the variables. The nodes and the
 // events of base keep their indexes.
-func appendVariables(base *persistence.Graph, counts variableCounts) (*persistence.Graph, variables, error) {
+func appendVariables(base *trace.Trace, counts variableCounts) (*persistence.Graph, variables, error) {
 	const path = "/variables"
-	t, lossServer := *base.Trace, int32(len(base.Trace.Servers))
+	t, lossServer := *base, int32(len(base.Servers))
 	added := []trace.Server{
 		{Name: "second-crash-losses", Model: "unordered", SectorSize: trace.MinSectorSize},
 		{Name: "second-crash-steps", Model: "ext4-journal", SectorSize: trace.MinSectorSize},
@@ -72,5 +75,8 @@ func appendVariables(base *persistence.Graph, counts variableCounts) (*persisten
 		t.Events = append(t.Events, newEvent(trace.Write, lossServer+1, 0, sectors[:1]))
 	}
 	extended, err := persistence.Build(&t)
-	return extended, variables{counts, persistence.Node(base.GetNodeCount())}, err
+	if err != nil {
+		return nil, variables{}, err
+	}
+	return extended, variables{counts, extended.GetEventNode(int32(len(base.Events)))}, nil
 }
