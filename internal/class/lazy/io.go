@@ -148,6 +148,8 @@ type file struct {
 	cells         map[int64]*cell
 	tearBytes     []byte
 	tearCellCount int
+	// listSectorCases is fsview.File.ListSectorCases.
+	listSectorCases func(index int64) []task.Case
 }
 
 func (e *evaluator) openFile(node fsview.Node) *file {
@@ -161,7 +163,7 @@ func (e *evaluator) openFile(node fsview.Node) *file {
 			}
 			return cells[index]
 		}}}
-		if len(thresholds.Values) > 0 {
+		if opened.listSectorCases = sectors.ListSectorCases; len(thresholds.Values) > 0 {
 			opened.size = newNumber(thresholds.Values, func(index int) condition { return thresholds.AtLeast[index] })
 		}
 		e.files[node.Handle] = opened
@@ -185,6 +187,15 @@ func (e *evaluator) loadCell(sectors *fsview.File, index int64) *cell {
 
 // readText returns up to length bytes of a file from offset. The stock interpreter decides where a read returns an error.
 func (e *evaluator) readText(node fsview.Node, offset, length int64) *text {
+	return e.openText(node, offset, length, false)
+}
+
+// openContent is readText for a whole file that is about to change. It loads in advance only the cells that may have an error.
+func (e *evaluator) openContent(node fsview.Node) *text {
+	return e.openText(node, 0, fsview.MaximumOffset, true)
+}
+
+func (e *evaluator) openText(node fsview.Node, offset, length int64, defersCells bool) *text {
 	if content := e.call.Overlay.getContent(node); content != nil {
 		offset = min(offset, fsview.MaximumOffset)
 		available := content.length.addConstant(-offset).clampRange(0, length)
@@ -199,6 +210,9 @@ func (e *evaluator) readText(node fsview.Node, offset, length int64) *text {
 	}
 	var failures []condition
 	for index := offset / opened.cellLength; available.maximum > 0 && index*opened.cellLength < offset+available.maximum; index++ {
+		if defersCells && opened.listSectorCases != nil && opened.listSectorCases(index) != nil {
+			continue
+		}
 		if failed := opened.getCell(index).failed; failed != never {
 			failures = append(failures, failed)
 		}

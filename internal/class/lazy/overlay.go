@@ -141,7 +141,7 @@ func (e *evaluator) changeContent(
 	e.forkOnVersions(earlier, func(node fsview.Node) value {
 		index := slices.IndexFunc(earlier, func(version fileVersion) bool { return version.node == node })
 		old := versions[index]
-		content := e.readText(old.node, 0, fsview.MaximumOffset)
+		content := e.openContent(old.node)
 		changeAlways := sync.OnceValue(func() *text { return change(content, always) })
 		if e.restart.log != nil {
 			e.logEdit(file, changed, content.length, changeAlways())

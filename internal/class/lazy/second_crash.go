@@ -171,7 +171,7 @@ func (e *evaluator) crashVersions(file fsview.Node, edits []loggedEdit, final []
 	initial, isChanged, mayLoseChange := overlay.listVersions(file)[0], e.Or(executions...), e.Or(lossConditions...)
 	initial.condition = isChanged.Not()
 	var torn *text
-	switch content := e.readText(initial.node, 0, fsview.MaximumOffset); {
+	switch content := e.openContent(initial.node); {
 	case !hasEncodedEdit(edits): // The torn version has the final ones too, and a reader then forks less.
 		torn, mayLoseChange = e.buildTornContent(file, content, edits), always
 	case e.fillsFirstSector(file, content, edits):

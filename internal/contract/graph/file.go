@@ -24,8 +24,8 @@ type file struct {
 	peakEnd int64
 	// pieceSize is the unit of reads. It divides the size of a sector.
 	pieceSize int64
-	// pieceCases holds the results of listPieceCases by their index.
-	pieceCases map[int64][]task.Case
+	// pieceCases holds the results of listPieceCases by their index, for as many pieces as sectors has.
+	pieceCases [][]task.Case
 }
 
 // addSizes sets f.size. A call sets a size unless a call that precedes it has the same effect.

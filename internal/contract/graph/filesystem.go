@@ -70,9 +70,6 @@ func (f fileSystem) SpawnForEachName(context task.Context, phase, keyPrefix stri
 
 func (f fileSystem) OpenFile(node fsview.Node) *fsview.File {
 	reader := fileReader{f.Graph, f.history.files[getID(node)]}
-	if reader.file.pieceCases == nil {
-		reader.file.pieceCases = map[int64][]task.Case{}
-	}
 	opened := fsview.NewFile(node.Handle, reader.file.pieceSize, reader)
 	opened.ListSectorCases = reader.getPieceCases
 	return opened

@@ -63,12 +63,17 @@ func (r fileReader) ReadPiece(context task.Context, offset, length int64) (strin
 
 // getPieceCases memoizes listPieceCases, because each case of a restart reads the file again.
 func (r fileReader) getPieceCases(index int64) []task.Case {
-	cases, isKnown := r.file.pieceCases[index]
-	if !isKnown {
-		cases = r.listPieceCases(index)
-		r.file.pieceCases[index] = cases
+	f := r.file
+	if f.pieceCases == nil {
+		f.pieceCases = make([][]task.Case, int64(len(f.sectors))*r.history.sectorSize/f.pieceSize)
 	}
-	return cases
+	if index >= int64(len(f.pieceCases)) {
+		return r.listPieceCases(index)
+	}
+	if f.pieceCases[index] == nil {
+		f.pieceCases[index] = r.listPieceCases(index)
+	}
+	return f.pieceCases[index]
 }
 
 // listPieceCases returns the results of ReadPiece for the piece with index, without a search. It returns nil unless the last
