@@ -15,6 +15,8 @@ import (
 const (
 	// workPerRun is the work that each run of the budget grants to all explorations together: by default about 100 s.
 	workPerRun = 3_000_000
+	// failingCaseWorkPerRun bounds one case, which is indivisible, if some first crashes fail: its pairs can only add other causes.
+	failingCaseWorkPerRun = workPerRun / maxCaseSetCount
 	// caseBudgetReason is the task.LimitError.Reason of the scopes beyond the limit.
 	caseBudgetReason = "restart has too many cases (run budget)"
 )
@@ -58,9 +60,13 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		return s.reserved, nil
 	}
 	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
-	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.selection, Window: e.Table.BuildWindow(s.selection)}, s.assumption, c, e.workLimit-e.Work)
+	limit := e.workLimit - e.Work
+	if s.isCase && e.Passing != guard.True {
+		limit = min(limit, failingCaseWorkPerRun*min(e.runBudget, 1<<32))
+	}
+	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.selection, Window: e.Table.BuildWindow(s.selection)}, s.assumption, c, limit)
 	if errors.Is(err, explore.ErrWorkLimit) {
-		result.Leaves, err = append(result.Leaves, skipped), nil
+		result.Leaves, e.workLimit, err = append(result.Leaves, skipped), 0, nil
 	}
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks
 	used = c.countUsedVariables()
