@@ -25,7 +25,8 @@ the sparse search branched on them, a few dozen at a time, and counted the other
 | 1,024 ranks, correct | over 5 | over 5 | 0.04 |
 | 1,024 ranks, no `fsync`, three executions | 0.26, over 3, over 3 | over 3 each | 0.02 each |
 
-A part of a chain is no module if the chain continues, which is why merging alone fails. Folding keeps the count but not the states, so
+A part of a chain is no module if the chain continues, which is why merging alone fails. With folding, the single pass gained nothing, and was
+removed. Folding keeps the count but not the states, so
 listings do not use it. A tally also ignored the job's timeout, because its units of counts call nothing that observes the context.
 
 ## Ranks

@@ -90,124 +90,52 @@ func (a *adjacency) removeTriangles() adjacency {
 	return result
 }
 
-// group is a series-parallel subgraph. Its minimal vertices have equal predecessors, and its maximal ones equal successors.
-type group struct {
-	// parts holds the modules of an unfinished composition, in descending order if isSeries. It is nil for one module.
-	parts    []*module
-	isSeries bool
-	// top is one of the topCount maximal vertices.
-	top, topCount int32
+// grouping partitions vertices into lists. The head of a list is its least vertex.
+type grouping struct {
+	heads, nexts []int32 // The last vertex of a list has the next vertex 0.
+	isSeries     []bool  // By head.
 }
 
-// merger finds the maximal groups of a problem. The head of a group is its least vertex.
-type merger struct {
-	*problem
-	successors adjacency
-	heads      disjointSets
-	groups     []group // By head.
+func (g *grouping) appendVertex(tail, vertex int32) {
+	g.heads[vertex], g.nexts[tail] = g.heads[tail], vertex
 }
 
-// mergeModules replaces each maximal group by its composition. One pass from the top suffices at any depth of nesting.
-func (p *problem) mergeModules() *problem {
-	m := &merger{problem: p, successors: p.predecessors.transposeEdges(), heads: newDisjointSets(len(p.modules)), groups: make([]group, len(p.modules))}
-	var sources, candidates []int32
-	for vertex := p.getVertexCount() - 1; vertex >= 0; vertex-- {
-		candidates = candidates[:0]
-		for _, successor := range m.successors.getNeighbors(vertex) {
-			if below := p.predecessors.getNeighbors(successor); p.modules[successor] != nil && below[len(below)-1] == vertex {
-				candidates = append(candidates, successor)
-			}
-		}
-		if m.mergeTwins(candidates); p.modules[vertex] == nil {
-			continue
-		}
-		m.groups[vertex] = group{top: vertex, topCount: 1}
-		if m.absorbSuccessor(vertex); len(p.predecessors.getNeighbors(vertex)) == 0 {
-			sources = append(sources, vertex)
-		}
-	}
-	slices.Reverse(sources)
-	m.mergeTwins(sources)
-	result, newVertices := new(problem), make([]int32, len(p.modules))
-	var predecessors []int32
+// groupModules finds the chains of modules that no other vertex enters or leaves in the middle, and
+// among the remaining modules those with equal neighbors.
+func (p *problem) groupModules(successors *adjacency) *grouping {
+	size := len(p.modules)
+	g := &grouping{heads: newDisjointSets(size), nexts: make([]int32, size), isSeries: make([]bool, size)}
 	for vertex := range p.getVertexCount() {
-		if head := m.heads[vertex]; head != vertex {
-			newVertices[vertex] = newVertices[head]
+		predecessors := p.predecessors.getNeighbors(vertex)
+		if p.modules[vertex] == nil || len(predecessors) != 1 {
 			continue
 		}
-		predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(vertex), newVertices)
-		newVertices[vertex] = result.addVertex(m.finishGroup(vertex), p.processes[vertex], predecessors)
-	}
-	result.copyTerms(p, newVertices)
-	return result
-}
-
-// finishGroup returns the module of the group of head.
-func (m *merger) finishGroup(head int32) *module {
-	g := &m.groups[head]
-	if g.parts == nil {
-		return m.modules[head]
-	}
-	if g.isSeries {
-		slices.Reverse(g.parts)
-	}
-	return newComposition(g.parts, g.isSeries)
-}
-
-// composeGroups merges the groups of two heads, with the parts of first before those of second. It returns the new head.
-func (m *merger) composeGroups(first, second int32, isSeries bool) int32 {
-	merged := m.groups[first]
-	if merged.parts == nil || merged.isSeries != isSeries {
-		merged.parts, merged.isSeries = []*module{m.finishGroup(first)}, isSeries
-	}
-	if merged.parts = append(merged.parts, m.finishGroup(second)); !isSeries {
-		merged.topCount += m.groups[second].topCount
-	}
-	head := min(first, second)
-	m.groups[head], m.heads[max(first, second)] = merged, head
-	return head
-}
-
-// absorbSuccessor merges the group of head in series with the one above it, if no other edge leaves the first or enters the second.
-func (m *merger) absorbSuccessor(head int32) (isMerged bool) {
-	above := m.successors.getNeighbors(m.groups[head].top)
-	if len(above) == 0 || m.modules[above[0]] == nil || len(m.predecessors.getNeighbors(above[0])) != int(m.groups[head].topCount) ||
-		slices.ContainsFunc(above[1:], func(vertex int32) bool { return m.heads[vertex] == vertex }) {
-		return false
-	}
-	m.composeGroups(above[0], head, true)
-	return true
-}
-
-// mergeTwins merges in parallel those of the ascending heads that have equal neighbors.
-func (m *merger) mergeTwins(heads []int32) {
-	if len(heads) < 2 {
-		return
-	}
-	byHash := map[uint64]int32{}
-	previous := int32(noVertex) // Twins are usually adjacent, so the previous head is tried before the map.
-	for _, head := range heads {
-		for isChanged := true; isChanged; previous = head {
-			twin := previous
-			if !m.areTwins(twin, head) {
-				hash := hashVertices(hashVertices(0, m.predecessors.getNeighbors(head))+1, m.successors.getNeighbors(m.groups[head].top))
-				var exists bool
-				if twin, exists = byHash[hash]; !exists || !m.areTwins(twin, head) {
-					byHash[hash], previous = head, head
-					break
-				}
-			}
-			head = m.composeGroups(twin, head, false)
-			isChanged = m.absorbSuccessor(head)
+		if tail := predecessors[0]; p.modules[tail] != nil && len(successors.getNeighbors(tail)) == 1 {
+			g.appendVertex(tail, vertex)
+			g.isSeries[g.heads[tail]] = true
 		}
 	}
-}
-
-// areTwins reports whether candidate is another head with the neighbors of head.
-func (m *merger) areTwins(candidate, head int32) bool {
-	return candidate != noVertex && candidate != head && m.heads[candidate] == candidate &&
-		slices.Equal(m.predecessors.getNeighbors(candidate), m.predecessors.getNeighbors(head)) &&
-		slices.Equal(m.successors.getNeighbors(m.groups[candidate].top), m.successors.getNeighbors(m.groups[head].top))
+	areTwins := func(a, b int32) bool {
+		return slices.Equal(p.predecessors.getNeighbors(a), p.predecessors.getNeighbors(b)) && slices.Equal(successors.getNeighbors(a), successors.getNeighbors(b))
+	}
+	heads, tails := map[uint64]int32{}, make([]int32, size)
+	head := int32(noVertex) // Twins are usually adjacent, so the previous head is tried before the map.
+	for vertex := range p.getVertexCount() {
+		if p.modules[vertex] == nil || g.isSeries[g.heads[vertex]] {
+			continue
+		}
+		if head == noVertex || !areTwins(head, vertex) {
+			hash := hashVertices(hashVertices(0, p.predecessors.getNeighbors(vertex))+1, successors.getNeighbors(vertex))
+			var exists bool
+			if head, exists = heads[hash]; !exists || !areTwins(head, vertex) {
+				head, heads[hash], tails[vertex] = vertex, vertex, vertex
+				continue
+			}
+		}
+		g.appendVertex(tails[head], vertex)
+		tails[head] = vertex
+	}
+	return g
 }
 
 func hashVertices(hash uint64, vertices []int32) uint64 {
@@ -215,4 +143,32 @@ func hashVertices(hash uint64, vertices []int32) uint64 {
 		hash = mixBits(hash + uint64(vertex) + 0x9e3779b97f4a7c15)
 	}
 	return hash
+}
+
+// mergeModules replaces each group of groupModules by its composition.
+func (p *problem) mergeModules() *problem {
+	successors := p.predecessors.transposeEdges()
+	g := p.groupModules(&successors)
+	result := newProblem(len(p.modules), len(p.predecessors.targets))
+	newVertices := make([]int32, len(p.modules))
+	var predecessors []int32
+	var parts []*module
+	for vertex := range p.getVertexCount() {
+		if head := g.heads[vertex]; head != vertex {
+			newVertices[vertex] = newVertices[head]
+			continue
+		}
+		merged := p.modules[vertex]
+		if g.nexts[vertex] != 0 {
+			parts = append(parts[:0], merged)
+			for member := g.nexts[vertex]; member != 0; member = g.nexts[member] {
+				parts = append(parts, p.modules[member])
+			}
+			merged = newComposition(slices.Clone(parts), g.isSeries[vertex])
+		}
+		predecessors = appendRenumbered(predecessors[:0], p.predecessors.getNeighbors(vertex), newVertices)
+		newVertices[vertex] = result.addVertex(merged, p.processes[vertex], predecessors)
+	}
+	result.copyTerms(p, newVertices)
+	return result
 }

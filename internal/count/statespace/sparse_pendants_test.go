@@ -1,7 +1,6 @@
 package statespace
 
 import (
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -53,24 +52,23 @@ func TestCountsWithFoldedPendantsMatchEnumeration(t *testing.T) {
 	}
 }
 
-func TestNestedCompositionsMergeInOnePass(t *testing.T) {
+// Each path continues to a node that an event also precedes, so it is no module.
+func TestPathsWithPendantsNeedFewSubproblems(t *testing.T) {
 	t.Parallel()
-	const depth = 200
-	for _, hasPendantsBelow := range []bool{false, true} {
-		g, expected := newTestGraph(), big.NewInt(2)
-		last := g.addNode(0)
-		for range depth {
-			if hasPendantsBelow {
-				last = g.addNode(0, last, g.addNode(0))
-			} else {
-				g.addNode(0, last)
-				last = g.addNode(0, last)
-			}
-			expected.Lsh(expected, 1).Add(expected, one)
+	const pathCount, length = 4, 50
+	g := newTestGraph()
+	root := g.addNode(0)
+	for server := range int32(pathCount) {
+		last := root
+		for range length {
+			last = g.addNode(1+server, last)
+			g.addNode(1+server, last)
 		}
-		merged := loadProblem(newFormulaTable(g, nil, new(WorkBudget)), nil).mergeModules()
-		if merged.moduleCount != 1 || merged.modules[0].count.Cmp(expected) != 0 {
-			t.Errorf("hasPendantsBelow %v: %d modules, expected one with %v states", hasPendantsBelow, merged.moduleCount, expected)
-		}
+		g.addNode(1+server, last, g.addNode(-1, g.addNode(0)))
+	}
+	space, budget := NewSpace(g, nil, nil), &WorkBudget{Limit: 100_000_000}
+	space.limits.maxDenseSize = 16
+	if space.Count(Selection{}, budget); budget.SubproblemCount > 20 {
+		t.Errorf("the count has %d subproblems, expected at most 20", budget.SubproblemCount)
 	}
 }
