@@ -16,6 +16,9 @@ type progressMonitor struct {
 	loop                        *syntax.WhileStmt
 	iterationCount, repeatCount int
 	fingerprint                 uint64
+	// longest is the longest string so far, such as the file that the loop scans, and longestHash its hash.
+	longest     string
+	longestHash uint64
 }
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -38,9 +41,9 @@ func (m *progressMonitor) isWithoutProgress(e *evaluator) bool {
 			switch binding, _ := node.Binding.(*resolve.Binding); {
 			case binding == nil:
 			case binding.Scope == resolve.Local:
-				fingerprint += e.hashProgress(e.frame.locals[binding.Index], true) * uint64(2*binding.Index+1)
+				fingerprint += m.hashProgress(e, e.frame.locals[binding.Index], true) * uint64(2*binding.Index+1)
 			case binding.Scope == resolve.Cell || binding.Scope == resolve.Free:
-				fingerprint += e.hashProgress(e.frame.getCaptured(binding).current, true)
+				fingerprint += m.hashProgress(e, e.frame.getCaptured(binding).current, true)
 			}
 		case *syntax.DefStmt, *syntax.LambdaExpr:
 			return false
@@ -56,7 +59,7 @@ func (m *progressMonitor) isWithoutProgress(e *evaluator) bool {
 
 // hashProgress hashes the values that v has in any state, without their conditions. Of a container, it hashes the first and the
 // last few elements if visitsElements is set.
-func (e *evaluator) hashProgress(v value, visitsElements bool) (hash uint64) {
+func (m *progressMonitor) hashProgress(e *evaluator, v value, visitsElements bool) (hash uint64) {
 	const endLength = 8
 	var elements []guarded
 	for _, current := range listCases(e.resolveMerge(v)) {
@@ -73,7 +76,7 @@ func (e *evaluator) hashProgress(v value, visitsElements bool) (hash uint64) {
 			elements = listEntries(current.values)
 		default:
 			if content, _, isString := asString(current); isString { // Quoting it would take 20 ns per byte.
-				hash += maphash.String(fingerprintSeed, content)
+				hash += m.hashString(content)
 			} else if current != nil && isHashable(current) {
 				hash += maphash.String(fingerprintSeed, current.String())
 			}
@@ -81,8 +84,18 @@ func (e *evaluator) hashProgress(v value, visitsElements bool) (hash uint64) {
 	}
 	for index, element := range elements {
 		if visitsElements && (index < endLength || index >= len(elements)-endLength) {
-			hash += e.hashProgress(element.value, false)
+			hash += m.hashProgress(e, element.value, false)
 		}
 	}
 	return hash
+}
+
+func (m *progressMonitor) hashString(content string) uint64 {
+	if len(content) < len(m.longest) {
+		return maphash.String(fingerprintSeed, content)
+	}
+	if content != m.longest { // Equal addresses need no comparison.
+		m.longest, m.longestHash = content, maphash.String(fingerprintSeed, content)
+	}
+	return m.longestHash
 }

@@ -92,9 +92,9 @@ type Program struct {
 	// frozenValues maps the stock containers of the globals to their imported forms.
 	frozenValues map[value]value
 	registries   [checksum.AlgorithmCount]*collision.Registry
-	// joinedTexts memoizes joinParts, which has returned joinedLength new bytes.
-	joinedTexts  map[joinKey]joinedText
-	joinedLength int
+	// joinedTexts memoizes joinParts, which has returned joinedLengths new bytes in short and in long texts.
+	joinedTexts   map[joinKey]joinedText
+	joinedLengths [2]int
 	// sums holds the checksums of long preimages, which each case of a restart computes again.
 	sums map[sumKey]checksum.Sum
 	// registeredBytes is the total length of the preimages that the checksum methods have added.

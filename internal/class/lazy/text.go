@@ -269,8 +269,9 @@ func (e *evaluator) simplifyText(t *text) value {
 	return newString(e.joinParts(parts), t.isBytes)
 }
 
-// joinedLengthLimit bounds the total length of Program.joinedTexts.
-const joinedLengthLimit = 64 << 20
+// joinedLengthLimit bounds the total length of the Program.joinedTexts that have fewer than longJoinPartCount parts, and that
+// of the others. So whole files do not displace their records.
+const joinedLengthLimit, longJoinPartCount = 64 << 20, 1024
 
 // joinKey selects a join of parts that are likely to be equal. The outer ones are often copies.
 type joinKey struct {
@@ -292,7 +293,8 @@ func (p *Program) joinParts(parts []string) string {
 	joined := p.joinedTexts[key]
 	if !slices.Equal(joined.parts, parts) {
 		joined = joinedText{parts, strings.Join(parts, "")}
-		if p.joinedLength += len(joined.content); p.joinedLength <= joinedLengthLimit {
+		total := &p.joinedLengths[min(1, len(parts)/longJoinPartCount)]
+		if *total += len(joined.content); *total <= joinedLengthLimit {
 			p.joinedTexts[key] = joined
 		}
 	}
