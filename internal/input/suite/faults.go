@@ -33,7 +33,7 @@ var faultSuites = map[string]func() Suite{
 	Full:  sync.OnceValue(func() Suite { return newSuite(append(listQuickFaultFamilies(), listFurtherFaultFamilies()...)) }),
 }
 
-// GetFaultSuite returns the short workloads that the suite with the given valid name runs with every fault.
+// GetFaultSuite returns the workloads that the suite with the given valid name runs with faults.
 func GetFaultSuite(name string) Suite { return faultSuites[name]() }
 
 func listQuickFaultFamilies() []Family {
