@@ -56,6 +56,7 @@ The alternative, one join of both searches before any further execution is explo
 | forgetting clauses between those queries | no gain: the cost was in the formulas |
 | dropping a learned clause after 128, 32 or 8 idle visits instead of 512 | from 3 times as fast to 8 times as slow on six jobs, without a trend |
 | deferring early with a `restart` too | 6.9 to 3.1 s for 7301-025, and 10.1 to 6.4 s for 7301-003. Left out, because a deferred job audits other restarts, and retains a further execution for a failing pair, so its counts change |
+| refuting each class only once in the list of a pair's causes | no gain on nine jobs |
 | counting beside the search for masked failures | not built: it gains 1 to 2 s of paths that the tally keeps above 5 s, and a masked finding would waste the whole count |
 
 ## What is left
@@ -64,5 +65,6 @@ The alternative, one join of both searches before any further execution is explo
 - A failing pair is evaluated on the contract graph, on the first execution, on the derived one, and again by the job: 4 to 6 s in one chain.
 - The search for masked failures is one unit per execution, of up to 6 s. Its explanations would depend on a division.
 - A trial that fails has the chain of a failing job, and the next round waits for it: 3 s per round in 7305-023.
+- If a build fails a race, the sequential loop judges all races in one unit: 21 s for 180 races of a 48 MiB script.
 - An election without a barrier has rounds of about ten classes, so up to eight rounds follow each other.
 - `check` of a median job takes about 0.8 s. A recording is not divisible: 256 MiB take 1.3 s or more, and the root spends 0.3 s on finding that a job is large.
