@@ -37,7 +37,7 @@ func TestCountsWithFoldedPendantsMatchEnumeration(t *testing.T) {
 	foldedCount := 0
 	for seed := range uint64(*seedCount) {
 		g, failed := generatePendants(rand.New(rand.NewPCG(seed, 5)))
-		space, states := NewSpace(g, g, []guard.Guard{failed}), g.enumerateStates(1<<14)
+		space, states := NewSpace(g, g, []guard.Guard{failed}), g.enumerateStates(1<<22)
 		if space.base.foldPendants(new(WorkBudget)) != nil {
 			foldedCount++
 		}
