@@ -52,7 +52,7 @@ The last change costs processor time, since each group records its class: the se
 with its variables, a memo of long checksums, and cells that a changed file loads on demand were not timed alone.
 
 The cases of failing jobs are divided again, and have the whole limit. Without any bound `usage/09` took over 600 s: each of its 11 cases costs 5 to 25 s in the
-check of a twice torn text. So one case of such a job gets a 32nd of the limit, and ends the evaluation if it needs more. That is still a threshold. The cases of generated
+check of a twice torn text. So one case of such a job gets a 32nd of the limit, and ends the evaluation if it needs more. That is still a threshold. The measured cases of generated
 nights take at most a tenth of it.
 
 | also tried | result |
