@@ -70,4 +70,5 @@ nights take at most a tenth of it.
 - The cases of a scanned log are quadratic: each scans its own prefix four times.
 - A restart that copies a whole file has no cases, and its solver calls stay in one unit.
 - A failing group is evaluated three times in a row: on the contract graph, on the execution that confirms it, and by the job. The last two are not divided by cases.
+- The first crashes of a contract graph are not divided by ranks. Job 4401-023 evaluates them three times in one unit, for 15 s.
 - Each group records its whole class again, which is half of the selection of a job with 64 ranks.

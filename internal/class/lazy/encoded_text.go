@@ -42,7 +42,17 @@ func addLength(symbolic task.Symbolic, start number, added segment) number {
 	if added.condition == always {
 		return longer
 	}
-	values := uniteValues(start.listValues(), longer.listValues())
+	// The values of longer are those of start, shifted. Merging them takes linear time, unlike uniteValues.
+	shorter, shift := start.listValues(), int64(len(added.content))
+	values, index := make([]int64, 0, len(shorter)+len(added.content)), 0
+	for _, shifted := range shorter {
+		for shifted += shift; index < len(shorter) && shorter[index] <= shifted; index++ {
+			if shorter[index] < shifted {
+				values = append(values, shorter[index])
+			}
+		}
+		values = append(values, shifted)
+	}
 	return newNumber(values, func(index int) condition {
 		return symbolic.Or(start.testAtLeast(values[index]), symbolic.And(added.condition, longer.testAtLeast(values[index])))
 	})
