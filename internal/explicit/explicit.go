@@ -179,7 +179,11 @@ func (e *Evaluator) rejectScriptError(ctx context.Context) error {
 	if !isTarget || e.graph.Trace.Execution.Index > 0 || e.graph.Trace.Workload.Main == "" {
 		return nil
 	}
-	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: finding.GetUncrashedState(e.graph)})
+	uncrashed := finding.GetUncrashedState(e.graph)
+	if uncrashed == nil {
+		return nil
+	}
+	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: uncrashed})
 	if message := finding.DescribeScriptError(verdict.Failures); message != "" {
 		return &protocol.TargetError{Message: message}
 	}

@@ -114,6 +114,9 @@ func (u *classUnit) rejectScriptError(explanation *explain.Explanation) error {
 		return nil
 	}
 	uncrashed := finding.GetUncrashedState(u.graph)
+	if uncrashed == nil {
+		return nil
+	}
 	if fails, _ := explanation.PredictVerdict(uncrashed); !fails {
 		return nil
 	}

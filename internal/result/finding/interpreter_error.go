@@ -7,12 +7,18 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// GetUncrashedState returns the set in which every event has run and every micro-operation has persisted.
+// GetUncrashedState returns the set in which every event has run and every micro-operation has persisted. It returns nil
+// if a disk that exposes stale data has an unsynced write: recovery may discard that, so no replay equals a run without a crash.
 func GetUncrashedState(g *persistence.Graph) persistence.Set {
 	all := g.NewSet()
 	for node := range persistence.Node(g.GetNodeCount()) {
+		isUnsyncedWrite := g.IsPersist(node) && g.Trace.Events[g.GetEvent(node)].Op == trace.Write && g.GetForcingEvent(node) == trace.None
+		if isUnsyncedWrite && persistence.ExposesStaleData(g.Trace.Servers[g.GetProcess(node)].Model) {
+			return nil
+		}
 		all.Add(node)
 	}
 	return all
