@@ -3,6 +3,7 @@ package trace
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,6 +54,7 @@ func ComputeSignature(t trace.Indexed) xxh3.Uint128 {
 	for _, call := range t.Calls {
 		encoded = appendFields(encoded, []string{call.Path, call.NewPath, call.Name}, call.Data, call.Offset, int64(call.Parent),
 			int64(call.FileID), int64(call.DirectoryID), int64(call.NewDirectoryID), int64(call.ReplacedID))
+		encoded = strconv.AppendBool(encoded, call.Created)
 	}
 	return xxh3.Hash128(encoded)
 }
