@@ -147,7 +147,7 @@ func TestCoverageNamesWhatIsTested(t *testing.T) {
 // The write must land between the sync and the test of the flag. A hold to the end only makes that test fail.
 func TestHoldThatChangesTheControlFlowEndsAfterEachCall(t *testing.T) {
 	t.Parallel()
-	const script = `(printf new >>a/f; mkdir flag) & sleep 0.5; sync b a/f; sleep 0.5
+	const script = `(printf new >>a/f; mkdir flag) & sleep 2; sync b a/f; sleep 2
 		if [ -d flag ]; then mkdir a/done; fi; wait`
 	const expected = "fsync /; fsync /f; write /f 0 new; mkdir /done"
 	executions := recordExecutions(t, prepareOptions(t, ": >a/f", "sh", "-c", script))
