@@ -32,8 +32,9 @@ type bootState struct {
 	changeCount uint64
 	// failedSyncCount is that of a storage server. A write or a trim can sync too.
 	failedSyncCount int
-	// flushesPeriodically is set outside recordings, where hasFlushTimer is whether a flush is due.
-	flushesPeriodically, hasFlushTimer bool
+	// flushDelay is 0 if the server never flushes. hasFlushTimer is whether a flush is due.
+	flushDelay    time.Duration
+	hasFlushTimer bool
 }
 
 // readJSONAttribute reports whether formatPath has the attribute name, and decodes it into value.
@@ -127,9 +128,9 @@ func (s *bootState) getStamp() stamp { return stamp{Boot: s.record.Boot, Index: 
 
 // countChange returns the stamp.Index of a write or trim that has just ended.
 func (s *restartableServer) countChange() uint64 {
-	if s.flushesPeriodically && !s.hasFlushTimer {
+	if s.flushDelay > 0 && !s.hasFlushTimer {
 		s.hasFlushTimer = true
-		s.host.StartTimer(flushDelay, func() error {
+		s.host.StartTimer(s.flushDelay, func() error {
 			s.hasFlushTimer = false
 			_ = s.flushChunks() // The next sync of each affected file fails.
 			return nil

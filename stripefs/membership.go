@@ -86,7 +86,7 @@ func StartProcess(
 	if err != nil {
 		return nil, nil, err
 	}
-	m.server.flushesPeriodically = true
+	m.server.flushDelay = flushDelay
 	return m.handleMessage, m.server.stopCleanly, nil
 }
 

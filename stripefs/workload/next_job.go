@@ -39,7 +39,14 @@ func ObserveFiles(rank record.Rank, _ []record.Call) error {
 // runNextJob reads all files, repeats the failed changes of names, rewrites the changed files, and saves one more step of each checkpoint.
 func runNextJob(rank record.Rank, earlierCalls []record.Call) error {
 	session := stripefs.NewSession(rank)
-	err := observeTree(session)
+	var err error
+	// A lookup of the names of a failed rename would complete that, and so release its other locks too.
+	if slices.ContainsFunc(earlierCalls, func(call record.Call) bool { return call.Name == trace.FailedPrefix+"rename" }) {
+		err = repeatStep(func() error { return moveNewDirectory(session) })
+	}
+	if err == nil {
+		err = observeTree(session)
+	}
 	var steps []func() error
 	changedPaths, nextSteps := map[string]bool{}, map[string]int64{}
 	for _, call := range earlierCalls {
@@ -67,12 +74,23 @@ func runNextJob(rank record.Rank, earlierCalls []record.Call) error {
 		})
 	}
 	for index := 0; err == nil && index < len(steps); index++ {
-		err = steps[index]()
-		for attemptCount := 1; err != nil && !errors.Is(err, syscall.ETIMEDOUT) && attemptCount < nextJobAttemptCount; attemptCount++ {
-			err = steps[index]()
-		}
+		err = repeatStep(steps[index])
 	}
 	return err
+}
+
+func repeatStep(step func() error) error {
+	err := step()
+	for attemptCount := 1; err != nil && !errors.Is(err, syscall.ETIMEDOUT) && attemptCount < nextJobAttemptCount; attemptCount++ {
+		err = step()
+	}
+	return err
+}
+
+// moveNewDirectory takes the locks of a move, on names that the first job has not used.
+func moveNewDirectory(session *stripefs.Session) error {
+	const parent, source = "/next job", "/next job source"
+	return errors.Join(ignoreRefusal(session.Mkdir(parent)), ignoreRefusal(session.Mkdir(source)), ignoreRefusal(session.Rename(source, parent+source)))
 }
 
 // ignoreRefusal returns nil if err follows from the names that exist.

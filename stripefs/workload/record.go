@@ -122,7 +122,11 @@ func RecordOnEndpoints(ctx context.Context, endpoints []record.Endpoint, job rec
 	}
 	job.Seed, job.Placement, job.Workload = source.Seed, stripefs.GetPlacement(), source
 	startServers := func() ([]record.Endpoint, error) { return StartServers(servers) }
-	job.StartRestartableServers = func() ([]record.Endpoint, error) { return startCluster(servers, stripefs.StartRestartableServer) }
+	// Only a job with idle time has flushes. The next job would otherwise never meet an unsynced write.
+	start := func(server int, local disk.Disk, host wire.Host, model string) (wire.Handler, error) {
+		return stripefs.StartFlushingServer(server, local, host, model, job.IdleDuration)
+	}
+	job.StartRestartableServers = func() ([]record.Endpoint, error) { return startCluster(servers, start) }
 	for server := stripefs.MetadataServerCount; stripefs.ToleratesLostStorageServer && server < stripefs.ServerCount; server++ {
 		job.ExpendableServers = append(job.ExpendableServers, server)
 	}

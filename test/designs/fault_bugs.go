@@ -176,6 +176,21 @@ var laterFaultBugs = []mutants.Mutant{
 		Expected: mutants.CheckpointFinding, Title: "restore failed if a disk read fails in .*",
 	},
 	{
+		Name: "flush-error-ignored", Description: "fsync succeeds after a periodic flush has failed and dropped the dirty pages",
+		Edits:    []overlay.Edit{{File: "stripefs/boot.go", Function: "flushChunks", Old: "s.discardBoot()"}},
+		Workload: "faults-sync-after-flush",
+		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk .* fails in .*",
+	},
+	{
+		Name: "move-lock-without-holder", Description: "after a rank is killed in a move of a directory, the move of any other one times out",
+		Edits: []overlay.Edit{
+			{File: "stripefs/reply_cache.go", Function: "updateLocks", Old: "opLockMoves,"},
+			{File: "stripefs/reply_cache.go", Function: "updateLocks", Old: "opUnlockMoves,"},
+		},
+		Workload: "faults-move-and-return",
+		Expected: mutants.FilesystemFinding, Title: "next job fails if .*",
+	},
+	{
 		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
 		Edits: []overlay.Edit{{
 			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "in.Name)); ignoreNotFound(err) != nil", New: "in.Name)); err != nil",

@@ -133,6 +133,14 @@ var chainedMirroring = Design{
 		Workload: "faults-append-and-sync",
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if .*(sync fails|storage server restarts).*",
 	}, {
+		Name: "failover-at-first-offset", Description: "the failover of a read of several stripes uses the chunk offset of the first",
+		Edits: []overlay.Edit{{
+			File: chainedMirrorFile, Function: "readCopies", Old: "if err := c.callServers(mirrored)",
+			New: "mirrored[0].request.Offset = exchanges[0].request.Offset\nif err := c.callServers(mirrored)",
+		}},
+		Workload: "faults-copy-what-was-read",
+		Expected: "application", Title: "check failed if a disk read fails in .*readChunk",
+	}, {
 		Name: "stale-primary-wins", Description: "a write succeeds on the mirror alone, but reads and recovery prefer the primary",
 		Edits: []overlay.Edit{{
 			File: chainedMirrorFile, Function: "changeCopies", Old: "c.callServers(exchanges); err != nil {",
