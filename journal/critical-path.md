@@ -45,6 +45,7 @@ ranked, one after each few changes. Reports were compared before and after each 
 | without a `restart`, the root defers at 0.25 s of one class, or before a confirmation | 7301-171; 7302-031 | 8.4 s; 3.7 s | 5.1 s; 2.4 s |
 | a deferred selection continues from the root's progress; its units are half as long; a finding of the contract graphs needs no trial of the file system's layer (measured together) | 7104-093; 7301-017 | 5.1 s; 6.6 s | 2.7 s; 2.9 s |
 | a part records the first execution only on demand | 7306-234: core-seconds | 35 | 28 |
+| the test of guarantees uses the mutual exclusion of a sector's contents, which the solver proved again for each range | 400 appended lines: the recording; 1,000: the job | 10 s; 56 s | 1.2 s; 1.9 s |
 | a barrier is proposed before the assignment that its condition uses | 7303-023: core-seconds; its fix is now tested | 69 | 26 |
 
 A failing race used to precede the executions of the program in the trace. It now follows them, so that their indexes stay valid when it is added later.

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/contract/graph"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -161,5 +164,28 @@ def check(io):
 	// The new call sites retain the failing execution in any case. The graph must not call its failure hidden.
 	if summary := finding.DecodeContractSummary(executions[0].Execution); len(summary.LatentFindings) > 0 || len(summary.Contributions) == 0 {
 		t.Errorf("the contract graphs have the result %+v, expected a confirmed finding and no latent one", summary.ContractSummary)
+	}
+}
+
+func TestVerificationOfAppendedLinesTakesFewSolverSteps(t *testing.T) {
+	t.Parallel()
+	const source = `
+def run(io, rank):
+    file = io.create("/log")
+    for index in range(400):
+        io.write(file, 90 * index, ("%d " % index * 90)[:90])
+    io.fsync(file)
+`
+	const stepLimit = 400_000
+	recorded := recordScript(t, source, workload.Options{})[0]
+	g, declared := testutil.RequireValue(persistence.Build(recorded))(t), stripefs.DeclareGuarantees(recorded.Servers)
+	program, files, err := definition.FileAccess.OpenFileSystem(trace.Indexed{Trace: recorded, Order: g.Order})
+	if err != nil {
+		t.Fatal(err)
+	}
+	table := guard.NewTable(g)
+	verified := testutil.RequireValue(graph.VerifyGuarantees(table, program, files.(graph.RecoveredFileSystem), declared))(t)
+	if stepCount := table.GetSolverStepCount(); verified != declared || stepCount > stepLimit {
+		t.Errorf("%d steps keep %+v, expected at most %d and %+v", stepCount, verified, stepLimit, declared)
 	}
 }

@@ -1,7 +1,9 @@
 package graph
 
 import (
+	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -32,15 +34,18 @@ func (v *verifier) listDataRegisters(fileID uint64, h *history) (registers []obs
 		for position, start := range bounds[:len(bounds)-1] {
 			end := bounds[position+1]
 			sizeIndex, _ := slices.BinarySearch(sizes, uint64(end))
-			r, conditions := observedRegister{s.buildRegister(start, end), map[uint64]guard.Guard{}}, map[uint64][]guard.Guard{}
+			r := observedRegister{s.buildRegister(start, end), map[uint64]guard.Guard{}, s, map[uint64]*big.Int{}}
+			conditions := map[uint64][]guard.Guard{}
 			if r.register == nil {
 				continue
 			}
-			for _, observed := range contents[index] {
+			for contentIndex, observed := range contents[index] {
 				isLost := func(t *tail) bool { return t.offset <= start && hashBytes(observed.data[t.offset-offset:]) == 0 }
 				value := hashBytes(observed.data[start-offset : end-offset])
 				if value != 0 || !slices.ContainsFunc(s.tails, isLost) {
 					conditions[value] = append(conditions[value], observed.condition)
+					r.contents[value] = cmp.Or(r.contents[value], new(big.Int))
+					r.contents[value].SetBit(r.contents[value], contentIndex, 1)
 				}
 			}
 			for _, value := range slices.Sorted(maps.Keys(conditions)) {

@@ -3,6 +3,7 @@ package graph
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 	"sync"
 
@@ -131,11 +132,32 @@ func (v *verifier) widenToEffect(c *change, isPersisted guard.Guard) guard.Guard
 type observedRegister struct {
 	*register
 	cases map[uint64]guard.Guard
+	// sector is nil unless the register is a range of it. contents then has, for each case, a bit per content of the sector.
+	sector   *sector
+	contents map[uint64]*big.Int
+}
+
+// evidence is the crashes in which a change has persisted.
+type evidence struct {
+	condition guard.Guard
+	// sector is nil unless the change is in one of its registers. condition then implies otherCondition, or one of contents.
+	sector         *sector
+	otherCondition guard.Guard
+	contents       big.Int
+}
+
+// restrictToValue returns a formula that can replace e.condition where r has value. The contents of a sector exclude each
+// other, which the solver would prove for each pair of them, and again for each register.
+func (e *evidence) restrictToValue(r observedRegister, value uint64) guard.Guard {
+	if e.sector != nil && new(big.Int).And(&e.contents, r.contents[value]).Sign() == 0 {
+		return e.otherCondition
+	}
+	return e.condition
 }
 
 func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 	for _, id := range slices.Sorted(maps.Keys(h.files)) {
-		registers = append(registers, observedRegister{&h.files[id].size, v.observed.registers[entryKey{id, ""}]})
+		registers = append(registers, observedRegister{register: &h.files[id].size, cases: v.observed.registers[entryKey{id, ""}]})
 		registers = append(registers, v.listDataRegisters(id, h)...)
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(h.entries), func(a, b entryKey) int {
@@ -152,7 +174,7 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 			}
 		}
 		cases[0] = isAbsent
-		registers = append(registers, observedRegister{&h.entries[key].register, cases})
+		registers = append(registers, observedRegister{register: &h.entries[key].register, cases: cases})
 	}
 	return registers
 }
@@ -162,43 +184,61 @@ func (v *verifier) listRegisters(h *history) (registers []observedRegister) {
 func (v *verifier) listViolations(h *history, widen widening) (violations []guard.Guard) {
 	registers := v.listRegisters(h)
 	// A value that a register has had before shows a change only together with the result of the first pass.
-	isPersisted := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil, widen), widen)
+	evidences := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil, widen), widen)
 	for _, r := range registers {
-		var conditions []guard.Guard
-		hasLaterChange, isSeen := guard.False, map[uint64]bool{}
+		// later is the union of the evidence of the changes after a value.
+		later, isSeen := &evidence{condition: guard.False, sector: r.sector, otherCondition: guard.False}, map[uint64]bool{}
 		for index, value := range slices.Backward(append([]uint64{0}, r.values...)) {
 			if hasValue, isObserved := r.cases[value]; isObserved && !isSeen[value] {
-				conditions, isSeen[value] = append(conditions, v.table.And(hasValue, hasLaterChange)), true
+				violations, isSeen[value] = append(violations, v.table.And(hasValue, later.restrictToValue(r, value))), true
 			}
 			if index > 0 {
-				hasLaterChange = v.table.Or(hasLaterChange, isPersisted[r.changes[index-1]])
+				added := evidences[r.changes[index-1]]
+				later.condition = v.table.Or(later.condition, added.condition)
+				later.addSectorEvidence(v.table, added)
 			}
 		}
-		violations = append(violations, conditions...)
 	}
 	return violations
+}
+
+// addSectorEvidence adds other to e, apart from e.condition.
+func (e *evidence) addSectorEvidence(table *guard.Table, other *evidence) {
+	switch e.sector {
+	case nil:
+	case other.sector:
+		e.otherCondition = table.Union(e.otherCondition, other.otherCondition)
+		e.contents.Or(&e.contents, &other.contents)
+	default:
+		e.otherCondition = table.Union(e.otherCondition, other.condition)
+	}
 }
 
 // inferPersistence returns the crashes in which each change is synced, shows in a value, or precedes such a change.
 // known is nil, or an earlier result.
 func (v *verifier) inferPersistence(
-	h *history, registers []observedRegister, known map[*change]guard.Guard, widen widening,
-) map[*change]guard.Guard {
-	reasons := map[*change][]guard.Guard{}
+	h *history, registers []observedRegister, known map[*change]*evidence, widen widening,
+) map[*change]*evidence {
+	reasons, sectors := map[*change][]*evidence{}, map[*change]*sector{}
 	for _, r := range registers {
 		// nextIndexes has the change after the last one that has set a value.
 		nextIndexes := map[uint64]int{0: 0}
 		for index, c := range r.changes {
 			hasValue, isObserved := r.cases[r.values[index]]
+			reason := &evidence{condition: hasValue, sector: r.sector, otherCondition: guard.False}
+			if sectors[c] = r.sector; isObserved && r.sector != nil {
+				reason.contents.Set(r.contents[r.values[index]])
+			}
 			if next, isRepeated := nextIndexes[r.values[index]]; isObserved && !isRepeated {
-				reasons[c] = append(reasons[c], hasValue)
+				reasons[c] = append(reasons[c], reason)
 			} else if isObserved && known != nil {
-				reasons[c] = append(reasons[c], v.table.And(hasValue, known[r.changes[next]]))
+				reason.condition = v.table.And(hasValue, known[r.changes[next]].condition)
+				reasons[c] = append(reasons[c], reason)
 			}
 			nextIndexes[r.values[index]] = index + 1
 		}
 	}
-	isPersisted := map[*change]guard.Guard{}
+	evidences := map[*change]*evidence{}
 	for _, current := range slices.Backward(h.changingCalls) {
 		var syncs []guard.Guard
 		if current.isSetup() {
@@ -208,16 +248,21 @@ func (v *verifier) inferPersistence(
 				syncs = append(syncs, v.table.NewLiteral(v.table.GetGraph().GetEventNode(syncCall.End)))
 			}
 		}
+		isSynced := v.table.UnionAll(syncs)
 		for _, c := range slices.Backward(current.changes) {
-			conditions := slices.Concat(syncs, reasons[c])
+			e, conditions, parts := &evidence{sector: sectors[c], otherCondition: isSynced}, slices.Clone(syncs), reasons[c]
 			for _, later := range c.successors {
-				conditions = append(conditions, isPersisted[later])
+				parts = append(parts, cmp.Or(evidences[later], &evidence{condition: guard.True})) // An edge against the order of calls fails.
 			}
-			isPersisted[c] = v.table.UnionAll(conditions) // With Or, each query would visit all later changes of its journal.
-			if widen != nil {
-				isPersisted[c] = widen(c, isPersisted[c])
+			for _, part := range parts {
+				conditions = append(conditions, part.condition)
+				e.addSectorEvidence(v.table, part)
+			}
+			e.condition = v.table.UnionAll(conditions) // With Or, each query would visit all later changes of its journal.
+			if evidences[c] = e; widen != nil {
+				e.condition = widen(c, e.condition)
 			}
 		}
 	}
-	return isPersisted
+	return evidences
 }
