@@ -88,3 +88,31 @@ The other three misses were code that no execution reached. A reading of stripef
 | the error paths of `Restore` | a job of one rank begins with two, whose results must agree |
 
 A read of a lost write was tried as a fourth, and removed: the contract covers only synced data.
+
+## A third independent set: 15 of 20
+
+Another run of the model read stripefs, the checkpoint library, `docs/stripefs.md` and the correct form of `chained-mirror`, but neither the search nor any seeded bug.
+It wrote 20 bugs and 5 correct designs, and each bug's scenario before the first run. The target was 19 of 20.
+
+All runs used 89317b97 and `check --suite quick --fail-fast`. The *fault stage* is a build whose root unit keeps one range of the workloads without faults,
+and the *other stages* are a build that keeps all other ranges.
+
+| builds | ran | result |
+|---|---|---|
+| 15 bugs | the fault stage, 4 to 145 core-seconds each | a finding that names the seeded fault. Six of them nearly repeat an earlier seeded bug |
+| 5 bugs | the fault stage, and then the other stages | passed |
+| design: a failed read or sync of an inode is repeated once | the whole suite, 1,870 core-seconds | passed |
+| designs: `Save` removes its files after a failed data stage; `Save` repeats a failed `fsync_dir` or manifest write; a restarted server syncs its repeated trims; mirrors change before primaries | the fault stage | passed |
+
+No miss is harmless: for each, a Go test of the scenario on in-memory servers failed with the bug and passed without it. That of the flush showed
+only the successful `fsync`, because its disk drops no pages.
+
+| miss | scenario | cause of the miss | now |
+|---|---|---|---|
+| `flush-error-ignored` | the periodic flush gets `EIO`, and a later `fsync` succeeds | recordings had no periodic flush | found by `sync-after-flush` |
+| `move-lock-without-holder` | a rank is killed in a move of a directory, and the move of another one times out | a survivor's `ETIMEDOUT` is no finding, and the next job's listing completed the move before it needed the lock. A script with the scenario passed too | found, because the next job first moves a new directory |
+| `chained-mirror.failover-at-first-offset` | an unaligned read of two stripes fails over, and returns other bytes | the oracle reads one sector at a time without each server | found by `copy-what-was-read`, as a failed `check` after a read error |
+| `expired-write-not-discarded` | a rank is killed between its data and its size. Another sees the old size, writes beyond it, and reads the killed rank's bytes in the hole | the contract lets a failed write take effect, and ignores the size that was seen. A script with the scenario passes too | open |
+| `chained-mirror.range-sync-not-mirrored` | `SyncRange`, a power loss, and the loss of the primary | no script can make a synchronous write | open |
+
+The three extensions were written for their misses, so 18 of 20 is not an independent score. The five designs ran before them.

@@ -1,0 +1,44 @@
+package designs
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/input/suite"
+	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/mutants"
+	"lakemoor.example/crashcut/test/mutants/overlay"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// missedFaultBugs pass the quick suite. journal/blind-fault-bugs.md has the scenario of each, and the reason.
+var missedFaultBugs = []mutants.Mutant{
+	{
+		Name: "expired-write-not-discarded", Description: "the hole of a write shows the bytes that a killed rank has left beyond the size",
+		Edits:    []overlay.Edit{{File: "stripefs/write_lease.go", Function: "checkLeases", Old: "status = leaseExpiredStatus"}},
+		Expected: mutants.FilesystemFinding, Title: ".* if a rank is killed",
+	},
+	{
+		Name: "chained-mirror.range-sync-not-mirrored", Description: "SyncRange makes only the primary durable",
+		Edits:    slices.Concat(chainedMirroring.Edits, []overlay.Edit{{File: chainedMirrorFile, Function: "callAll", Old: "opSyncRange,"}}),
+		Expected: mutants.FilesystemFinding, Title: "durable data lost.*",
+	},
+}
+
+func TestQuickSuiteFindsMissedFaultBugs(t *testing.T) {
+	if !*runsQuickSuite {
+		t.Skip("it needs -quick-suite")
+	}
+	for _, bug := range missedFaultBugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			var violation error
+			if result := runCheck(t, bug, "--suite", suite.Quick, "--fail-fast")[0]; result.GetVerdict() == report.VerdictPassed {
+				violation = errors.New("the quick suite passes, expected a finding")
+			} else {
+				requireExpectedFinding(t, bug, result.Findings)
+			}
+			testutil.ExpectKnownBug(t, bug.Description, violation)
+		})
+	}
+}
