@@ -51,6 +51,9 @@ that the first crashes of all ranks pass. Most searches ended with a model, afte
 The last change costs processor time, since each group records its class: the selection of 4802-032 rose from 8 to 16 core-seconds. One build of the graph
 with its variables, a memo of long checksums, and cells that a changed file loads on demand were not timed alone.
 
+Selections also have a cost. `bench/restarts/copied_prefix.star` rose from 4 to between 15 and 25 core-seconds with them, and a failing variant from 13 to between 25 and 30.
+Half of that is `Solver.Reduce` below the comparisons of its check. The cause is not established.
+
 The cases of failing jobs are divided again, and have the whole limit. Without any bound `usage/09` took over 600 s: each of its 11 cases costs 5 to 25 s in the
 check of a twice torn text. So one case of such a job gets a 32nd of the limit, and ends the evaluation if it needs more. That is still a threshold. The measured cases of generated
 nights take at most a tenth of it.
