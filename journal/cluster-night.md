@@ -80,6 +80,11 @@ What remains:
 - A worker asks for its next unit before its result is committed, so under a backlog a child rarely stays on its parent's worker. Waiting for the commit would idle the slot for a hop.
 - Trusting a cached file for a few seconds was rejected: `bugs/disks-08-flipped-bit-in-cache.md` had that cause.
 
+## Why no further machines were used
+
+The goal was 5 s on 500 workers. At `857da7c`, three unseen nights had critical paths of 11 to 22 s on one machine, each set by one failing job. More machines
+cannot shorten those, so a run on them would have answered no open question about that goal.
+
 ## Not built
 
 - Choosing the representatives of second crashes is one unit, and the tally waits for that search.
