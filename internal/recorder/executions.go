@@ -27,10 +27,10 @@ func IsFurtherExecution(rank Rank) bool {
 	return isTraced && (traced.recorder.isFurtherExecution || traced.recorder.isDryRun)
 }
 
-// MayRepeat reports whether rank belongs to a first execution that others may follow. Such ranks never run in parallel.
+// MayRepeat reports whether rank belongs to a first execution or a race that others may follow. Such ranks never run in parallel.
 func MayRepeat(rank Rank) bool {
 	traced, isTraced := rank.(*tracedRank)
-	return isTraced && !traced.recorder.isFurtherExecution
+	return isTraced && (!traced.recorder.isFurtherExecution || traced.recorder.isRace)
 }
 
 // RecordExecutions is Record, followed by further executions of job. Those for the storage system's layer differ in

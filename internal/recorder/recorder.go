@@ -140,6 +140,7 @@ func newRecorder(endpoints []Endpoint, job Job, selected plan, payloads payloadP
 		tasks: map[int]activeTask{}, isWaiting: make([]bool, len(endpoints)),
 		assignedServers: assignment{}, creations: creationCounter{}, sizeLimit: job.sizeLimit,
 		isFurtherExecution: selected.idleRequestLimit > 0 || selected.stepper != nil,
+		isRace:             job.stage.Races != nil,
 	}
 	maps.Copy(r.assignedServers, selected.directoryServers)
 	r.payloads, r.finders = payloads, make([]trace.SliceFinder, len(endpoints))
@@ -214,9 +215,11 @@ type recorder struct {
 	assignedServers    assignment
 	creations          creationCounter
 	isFurtherExecution bool
-	turns              turnScheduler
-	holds              []*hold
-	profile            profile
+	// isRace marks an execution of Races.judgeQueue, which no first execution precedes.
+	isRace  bool
+	turns   turnScheduler
+	holds   []*hold
+	profile profile
 	// runDry, unless nil, is called once if the execution isLong.
 	runDry func() error
 	// sizeLimit is that of Stage, and declaredBytes counts the data of the outermost calls.

@@ -16,7 +16,7 @@ func IsFurtherExecution(rank Rank) bool { return recorder.IsFurtherExecution(ran
 // IsInFaultSearch reports whether rank belongs to an execution with a fault, or to the baseline of one.
 func IsInFaultSearch(rank Rank) bool { return recorder.IsInFaultSearch(rank) }
 
-// MayRepeat reports whether rank belongs to a first execution that others may follow. Such ranks never run in parallel.
+// MayRepeat reports whether rank belongs to a first execution or a race that others may follow. Such ranks never run in parallel.
 func MayRepeat(rank Rank) bool { return recorder.MayRepeat(rank) }
 
 // AddChecksums appends to Trace.Checksums, if rank is being recorded.

@@ -84,3 +84,25 @@ func TestDividedRacesEqualTheSequentialLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestRacesOfOneUnitShareOneInterpretation(t *testing.T) {
+	s, request := newStripefsService(), newRacingRequest(t)
+	request.Workload.Files["a.star"] = []byte(`
+ranks = 7
+def run(io, rank):
+    for step in range(20000):
+        text = str(step)
+    file = io.create("/state.%d" % rank)
+    io.write(file, 0, text)
+    io.fsync(file)
+`)
+	var deferred []*Trace
+	firstCount := testing.AllocsPerRun(1, func() {
+		deferred = testutil.RequireValue(s.recordStage(request, recorder.Stage{NewSelector: s.definition.NewSelector, DefersRaces: true}))(t)
+	})
+	request.Progress = testutil.RequireValue(deferred[0].Execution.GetDeferredWork(trace.DeferredRaces))(t)
+	raceCount := testing.AllocsPerRun(1, func() { testutil.RequireValue(s.continueRaces(request, 1<<30))(t) })
+	if raceCount > 4*firstCount {
+		t.Errorf("the races make %.0f allocations, expected at most 4 times the %.0f of the first executions", raceCount, firstCount)
+	}
+}
