@@ -1,5 +1,5 @@
 # The targets of .ci/run that need more than Go. SCIENCE is the prefix of the programs from conda-forge.
-DEBIAN_PACKAGES = strace sqlite3 git sed e2fsprogs xfsprogs btrfs-progs chromium
+DEBIAN_PACKAGES = strace sqlite3 git sed e2fsprogs xfsprogs btrfs-progs chromium iproute2 nftables patch
 
 .PHONY: install-debian install-science type-check test-programs test-examples
 

@@ -17,7 +17,11 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-const caseTimeout = 10 * time.Minute
+const (
+	caseTimeout = 10 * time.Minute
+	// The ranges of all cases lie below the kernel's ephemeral ports.
+	firstPort, portsPerCase = 10000, 32
+)
 
 var (
 	shouldRunCases   = flag.Bool("cases", false, "run the cases, which take minutes")
@@ -32,8 +36,9 @@ func TestCases(t *testing.T) {
 	t.Cleanup(func() { os.RemoveAll(programDirectory) })
 	environment := append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1",
 		"SOURCE_DIRECTORY="+testutil.RequireValue(filepath.Abs("../.."))(t))
-	for _, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
-		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, environment) })
+	for index, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
+		caseEnvironment := append(slices.Clip(environment), fmt.Sprint("FIRST_PORT=", firstPort+index*portsPerCase))
+		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, caseEnvironment) })
 	}
 }
 

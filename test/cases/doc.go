@@ -3,8 +3,8 @@
 //	go test ./test/cases -cases -run 'TestCases/AREA/NAME' -v
 //
 // A case is testdata/AREA/NAME/run.sh with its inputs. It finds crashcut and stripefs on PATH, and the checkout in
-// SOURCE_DIRECTORY. It exits with 0 if the product is right, 1 if the bug shows, and any other status if its set-up
-// fails. These comment lines in run.sh configure it:
+// SOURCE_DIRECTORY, and may listen on 32 loopback ports from FIRST_PORT. It exits with 0 if the product is right, 1 if
+// the bug shows, and any other status if its set-up fails. These comment lines in run.sh configure it:
 //
 //	# requires: cc root        the case is skipped without these programs or absolute paths; "root" stands for user ID 0
 //	# exclusive                no other case runs beside it

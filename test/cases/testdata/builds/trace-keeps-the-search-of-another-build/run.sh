@@ -1,0 +1,52 @@
+#!/bin/bash
+# Bug: A stored trace that another build judges is `PASSED` on the search of the recording build
+# requires: go patch
+# known-bug
+# Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+export TMPDIR=$work_directory
+cd "$work_directory" || exit 2
+
+fail_setup() { echo "SETUP FAILED: $1"; exit 2; }
+
+# build_target NAME PATCH... builds ./NAME from a copy of $SOURCE_DIRECTORY with the patches.
+build_target() {
+	local name=$1 patch_name
+	shift
+	rm -rf source && mkdir source || fail_setup "cannot create the source copy"
+	(cd "${SOURCE_DIRECTORY:?}" && cp -r go.mod go.sum checkpoint cmd internal sdk stripefs "$work_directory/source") || fail_setup "cannot copy SOURCE_DIRECTORY"
+	chmod -R u+w source
+	for patch_name; do
+		patch -s -p1 -d source <"$case_directory/$patch_name" || fail_setup "$patch_name does not apply"
+	done
+	(cd source && timeout 150 go build -trimpath -buildvcs=false -o "../$name" ./cmd/stripefs) || fail_setup "the build of $name failed"
+}
+
+# run_check TARGET ARGUMENT... writes report.txt, and sets exit_status and verdict.
+run_check() {
+	local target=$1
+	shift
+	timeout "${check_timeout:-60}" crashcut check -q -j 4 --target "./$target" "$@" >report.txt 2>&1
+	exit_status=$?
+	verdict=$(grep -m1 -oE '^(PASSED|BOUNDED|FAILED|UNKNOWN|ERROR)' report.txt)
+	echo "$target $*: status $exit_status, $(grep -m1 -E '^(PASSED|BOUNDED|FAILED|UNKNOWN|ERROR|crashcut:)' report.txt | cut -c1-160)"
+}
+
+cp "$case_directory"/*.star . || fail_setup "cannot copy the scripts"
+build_target earlier write_checksums.patch
+build_target later write_checksums.patch require_checksums.patch
+timeout 60 crashcut record --target ./earlier --output-directory traces save.star >/dev/null 2>&1 || fail_setup "record failed"
+
+run_check earlier traces/save.trace
+[ "$verdict" = PASSED ] || fail_setup "the recording build is $verdict, expected PASSED"
+run_check later save.star
+grep -q '\[checkpoint\] restore failed' report.txt || fail_setup "the script has no finding on the later build"
+
+run_check later traces/save.trace --require-complete
+if [ "$verdict" = PASSED ]; then
+	echo "BUG: the trace is PASSED by a build that makes the same calls and is FAILED on its script"
+	exit 1
+fi
+echo "OK: the trace is $verdict"

@@ -1,0 +1,43 @@
+#!/bin/bash
+# Bug: A `restart` is UNKNOWN if a path has a NUL byte, or an offset is negative or above 1 GiB
+# known-bug
+# Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
+set -u
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || { echo "SETUP FAILED: mktemp"; exit 2; }
+trap 'rm -rf "$work_directory"' EXIT
+cp "$case_directory"/*.star "$work_directory" && cd "$work_directory" || { echo "SETUP FAILED: cannot copy the scripts"; exit 2; }
+
+# get_verdict ARGUMENT... prints the first word of the report of crashcut check.
+get_verdict() {
+    timeout 55 crashcut check -q -j 4 --skip-fix-tests "$@" >report.txt 2>errors.txt
+    grep -v '^ *Coverage' report.txt | head -n 3 | cut -c 1-240 >&2
+    awk 'NR == 1 { print $1 }' report.txt
+}
+
+# require_control EXPECTED ARGUMENT... exits with 2 unless the verdict is EXPECTED.
+require_control() {
+    local expected=$1 verdict
+    verdict=$(get_verdict "${@:2}")
+    [ "$verdict" = "$expected" ] || { echo "CONTROL FAILED: ${*:2} is ${verdict:-without a verdict}, expected $expected"; exit 2; }
+}
+
+# compare_verdict EXPECTED ARGUMENT... appends to mismatches unless the verdict is EXPECTED.
+mismatches=
+compare_verdict() {
+    local expected=$1 verdict
+    verdict=$(get_verdict "${@:2}")
+    [ "$verdict" = "$expected" ] || mismatches+="${*:2} is ${verdict:-without a verdict}, expected $expected; "
+}
+
+require_control PASSED tested_pointer.star
+require_control PASSED smaller_size.star
+require_control PASSED clamped_size.star
+compare_verdict PASSED zeroed_pointer.star
+compare_verdict PASSED large_size.star
+compare_verdict PASSED negative_size.star
+if [ -n "$mismatches" ]; then
+    echo "BUG: ${mismatches%; }"
+    exit 1
+fi
+echo "OK: the pairs of crashes have a verdict"

@@ -1,0 +1,22 @@
+#!/bin/bash
+# Bug: A live tuple with shared elements hangs the search at a barrier
+# known-bug
+# Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
+set -u
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+export TMPDIR=$work_directory
+cd "$work_directory" || exit 2
+exit_with_summary() { echo "$2"; exit "$1"; }
+for program in crashcut stripefs timeout; do
+	command -v "$program" >/dev/null || exit_with_summary 2 "SETUP: $program is not on PATH"
+done
+# get_verdict prints the first word of the report of `crashcut check "${@:2}"`, which has a timeout of $1 seconds.
+get_verdict() { timeout "$1" crashcut check -j 2 --quiet --skip-fix-tests "${@:2}" 2>/dev/null | awk 'NR == 1 { print $1 }'; }
+cp "$case_directory"/*.star . || exit_with_summary 2 "SETUP: the scripts cannot be copied"
+verdict=$(get_verdict 40 control.star)
+[ "$verdict" = PASSED ] || exit_with_summary 2 "SETUP: control.star is '$verdict', expected PASSED"
+verdict=$(get_verdict 10 workload.star)
+[ "$verdict" = PASSED ] || exit_with_summary 1 "BUG: workload.star is '$verdict', expected PASSED: the state at the barrier is not encoded within 10 s"
+exit_with_summary 0 "OK: workload.star is PASSED"

@@ -1,0 +1,32 @@
+#!/bin/bash
+# Bug: A cleaner that tests `name in expired` takes minutes or is `UNKNOWN`, and passes in 1 s with `name.startswith(...)`
+# known-bug
+# Exit status: 1 while the bug shows, 0 if cleaner.star gets the complete verdict "passed", 2 if the set-up or the control fails.
+set -u
+case_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory" || exit 2
+export TMPDIR=$work_directory
+
+# check_workload prints the job's status and verdict. Arguments: the workload, and the timeout in seconds.
+check_workload() {
+	timeout $(($2 + 10)) crashcut check "$1" --quiet --json --parallelism 1 --timeout "$2s" >report.json 2>errors.txt
+	grep -o '"status":"[a-z]*","verdict":"[a-z]*"' report.json | head -1 | cut -d'"' -f4,8 | tr '"' ' '
+}
+
+cp "$case_directory/cleaner.star" . || exit 2
+sed 's/name in expired/name.startswith("%d." % (step - 2))/' cleaner.star >control.star
+result=$(check_workload control.star 30)
+if [ "$result" != "complete passed" ]; then
+	cat errors.txt
+	echo "SETUP FAILED: the control is '$result', expected 'complete passed'"
+	exit 2
+fi
+start_time=$SECONDS
+result=$(check_workload cleaner.star 100)
+case $result in
+"complete passed") echo "OK: cleaner.star is '$result' after $((SECONDS - start_time)) s" ;;
+"") cat errors.txt; echo "SETUP FAILED: cleaner.star has no report"; exit 2 ;;
+*) echo "BUG: cleaner.star is '$result' after $((SECONDS - start_time)) s, expected 'complete passed' as for the control"; exit 1 ;;
+esac

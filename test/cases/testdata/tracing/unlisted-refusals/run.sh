@@ -1,0 +1,29 @@
+#!/bin/bash
+# Bug: Three ordinary idioms are refused although the manual does not list them
+# requires: python3
+# known-bug
+# Ordinary calls that the manual lists as modelled, and not as refused, must be traced.
+# Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
+input_directory=$(cd "$(dirname "$0")" && pwd)
+finish_test() { echo "$2"; exit "$1"; }
+command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
+work_directory=$(mktemp -d) && cd "$work_directory" || finish_test 2 "SETUP: mktemp failed"
+trap 'cd / && rm -rf "$work_directory"' EXIT
+export PYTHONDONTWRITEBYTECODE=1
+command -v python3 >/dev/null || finish_test 2 "SETUP: python3 is not on PATH"
+# trace_program PYTHON_CODE
+trace_program() {
+	rm -rf data job.trace && mkdir data && printf old >data/f
+	timeout 30 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- python3 -c "import os, shutil; $1" >trace.log 2>&1 </dev/null
+}
+trace_program 'os.link("data/f", "data/g")' || finish_test 2 "CONTROL: a plain link is refused"
+refused_count=0
+for code in \
+	'd = os.open("data", os.O_TMPFILE | os.O_WRONLY); os.write(d, b"new"); os.fsync(d); os.link(f"/proc/self/fd/{d}", "data/g", src_dir_fd=d)' \
+	'os.mknod("data/lock")' \
+	'shutil.rmtree("data"); os.mkdir("data")'; do
+	rm -rf data && mkdir data && python3 -c "import os, shutil; $code" || finish_test 2 "CONTROL: the program fails without tracing"
+	trace_program "$code" || { tail -1 trace.log; refused_count=$((refused_count + 1)); }
+done
+[ $refused_count = 0 ] && finish_test 0 "OK: all 3 programs are traced"
+finish_test 1 "BUG: $refused_count of 3 programs are refused"

@@ -1,0 +1,36 @@
+#!/bin/sh
+# Bug: No finding of `--faults` can be accepted, which the manual does not say
+# known-bug
+# Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or the control fails.
+input_directory=$(cd "$(dirname "$0")" && pwd) || exit 2
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+cp "$input_directory"/*.star "$work_directory" && cd "$work_directory" || exit 2
+command -v crashcut >/dev/null || { echo "set-up failed: crashcut is not on PATH"; exit 2; }
+
+# Checks NAME.star with the remaining arguments as flags, writes the output to NAME.txt, and prints the verdict or the exit status.
+get_verdict() {
+    name=$1
+    shift
+    timeout "${CHECK_TIMEOUT_SECONDS:-30}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
+    exit_status=$?
+    grep -m 1 -oE '^(PASSED|BOUNDED|FAILED|ACCEPTED|UNKNOWN|ERROR)' "$name.txt" || echo "exit-status-$exit_status"
+}
+
+# Prints the rules for all witnesses in the directory $1.
+print_rules() {
+    for witness in "$1"/*.witness; do
+        timeout 30 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Known.' 2>/dev/null
+    done
+}
+
+grep -v io.attempt ignored_fsync.star >control.star
+[ "$(get_verdict control --witness-directory control)" = FAILED ] && [ -n "$(print_rules control)" ] || { echo "control failed: accept prints no rule"; exit 2; }
+[ -f "$SOURCE_DIRECTORY/docs/reports.md" ] || { echo "set-up failed: SOURCE_DIRECTORY has no docs/reports.md"; exit 2; }
+
+[ "$(get_verdict ignored_fsync --faults io-error --witness-directory witnesses)" = FAILED ] || { echo "set-up failed: ignored_fsync is not FAILED"; exit 2; }
+rule_count=$(print_rules witnesses | wc -l)
+mention_count=$({ sed -n '/^## Accepted risks/,/^## Masked/p' "$SOURCE_DIRECTORY/docs/reports.md" | grep -iw -e fault -e faults
+    grep -i accept "$SOURCE_DIRECTORY/docs/faults.md"; } | wc -l)
+echo "rules for the fault finding: $rule_count; lines of the manual on accepting one: $mention_count"
+[ "$rule_count" -gt 0 ] || [ "$mention_count" -gt 0 ]

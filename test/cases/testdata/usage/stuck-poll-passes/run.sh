@@ -1,0 +1,28 @@
+#!/bin/sh
+# Bug: A poll that no limit can end is PASSED
+# known-bug
+# Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or the control fails.
+input_directory=$(cd "$(dirname "$0")" && pwd) || exit 2
+work_directory=$(mktemp -d) || exit 2
+trap 'rm -rf "$work_directory"' EXIT
+cp "$input_directory"/*.star "$work_directory" && cd "$work_directory" || exit 2
+command -v crashcut >/dev/null || { echo "set-up failed: crashcut is not on PATH"; exit 2; }
+
+# Checks NAME.star with the remaining arguments as flags, writes the output to NAME.txt, and prints the verdict or the exit status.
+get_verdict() {
+    name=$1
+    shift
+    timeout "${CHECK_TIMEOUT_SECONDS:-30}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
+    exit_status=$?
+    grep -m 1 -oE '^(PASSED|BOUNDED|FAILED|ACCEPTED|UNKNOWN|ERROR)' "$name.txt" || echo "exit-status-$exit_status"
+}
+
+# The control makes the same calls, and tests the markers once after a barrier instead of polling.
+sed 's/^    wait_for_markers(io)$/    io.barrier()\n&/; s/^POLL_LIMIT = .*/POLL_LIMIT = 1/' marker_barrier.star >control.star
+control_verdict=$(get_verdict control)
+[ "$control_verdict" = FAILED ] || { echo "control failed: expected FAILED, got $control_verdict"; exit 2; }
+
+barrier_verdict=$(get_verdict marker_barrier)
+lock_verdict=$(get_verdict leaked_lock)
+echo "expected FAILED twice; marker_barrier: $barrier_verdict, leaked_lock: $lock_verdict"
+[ "$barrier_verdict" = FAILED ] && [ "$lock_verdict" = FAILED ]
