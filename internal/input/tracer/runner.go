@@ -80,7 +80,7 @@ func (r *runner) runBaseline(ctx context.Context, o Options) (log *capture.Log, 
 		return nil, err
 	}
 	request := r.request
-	if r.openInput = findSeekableInput(o.Stdin); r.openInput == nil {
+	if r.openInput = findSeekableInput(o.Stdin, r.scratchDirectory); r.openInput == nil {
 		request.RecordsInput, r.openInput = true, func() (*os.File, error) { return startPipe(log.Input) }
 	}
 	command := exec.CommandContext(ctx, sandbox.OwnProgramPath, capture.TracerArgument, directory)
@@ -90,49 +90,14 @@ func (r *runner) runBaseline(ctx context.Context, o Options) (log *capture.Log, 
 	if log, err = r.runTracer(command, directory, request, cmp.Or(o.Stdout, io.Discard)); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
+	if _, isSaved := log.InheritedFiles[unix.Stdin]; isSaved {
+		r.openInput = openNullDevice // The tracer of a rerun opens the file in its sandbox.
+	}
 	r.coreCount = float64(command.ProcessState.UserTime()+command.ProcessState.SystemTime()) / float64(time.Since(startTime))
 	if log.Error != "" {
 		err = errors.New(log.Error)
 	}
 	return log, cmp.Or(ctx.Err(), err)
-}
-
-// findSeekableInput returns runner.openInput, or nil if stdin is a stream that can be read only once.
-func findSeekableInput(stdin io.Reader) func() (*os.File, error) {
-	if stdin == nil {
-		return func() (*os.File, error) { return os.Open(os.DevNull) }
-	}
-	input, isFile := stdin.(*os.File)
-	if !isFile {
-		return nil
-	}
-	offset, err := input.Seek(0, io.SeekCurrent)
-	initial, statErr := input.Stat()
-	if err != nil || statErr != nil {
-		return nil
-	}
-	return func() (*os.File, error) {
-		if info, err := input.Stat(); err == nil && info.Mode().IsRegular() && !info.ModTime().Equal(initial.ModTime()) {
-			return nil, errors.New("it changes the file of its standard input")
-		}
-		reopened, err := os.Open(fmt.Sprint("/proc/self/fd/", input.Fd()))
-		if err == nil {
-			_, err = reopened.Seek(offset, io.SeekStart)
-		}
-		return reopened, err
-	}
-}
-
-// startPipe returns a pipe from which data can be read.
-func startPipe(data []byte) (*os.File, error) {
-	reader, writer, err := os.Pipe()
-	if err == nil {
-		go func() {
-			_, _ = writer.Write(data) // The program need not read everything.
-			_ = writer.Close()
-		}()
-	}
-	return reader, err
 }
 
 // preloadSources makes the further runs load a library that is compiled from the concatenation of preload/NAME.c.

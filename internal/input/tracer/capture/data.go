@@ -4,6 +4,8 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -124,23 +126,38 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 		if offset == currentPosition {
 			offset, _, _ = ptrace.ReadDescription(c.task.id, descriptor) // The task's call fails likewise.
 		}
-		copyData := func(destination io.Writer, length int64) {
+		writeSource := func(destination io.Writer, length int64) error {
 			source, err := os.Open(sourcePath)
 			if err == nil {
 				defer source.Close()
 				_, err = io.CopyN(destination, io.NewSectionReader(source, offset, length), length)
 			}
-			if err != nil {
+			return err
+		}
+		copyData := func(destination io.Writer, length int64) {
+			if err := writeSource(destination, length); err != nil {
 				c.rejectCall("read the copied data: %v", err)
 			}
 		}
 		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, copyData)
-		// The data of a stream cannot be read twice. EINVAL makes the program fall back to read and write.
 		source := readStatus(sourcePath)
-		if source.getType() != unix.S_IFREG && (c.handleResult != nil || c.RecordsInput && source.getKey() == c.input) {
-			c.step, c.handleResult = Step{}, nil
-			c.denyCall(unix.EINVAL)
+		isRecordedInput := c.RecordsInput && source.getKey() == c.input
+		if source.getType() == unix.S_IFREG || c.handleResult == nil && !isRecordedInput {
+			return
 		}
+		// A program that has moved data from its origin into a pipe of its own would lose it on an error.
+		if source.getType() == unix.S_IFIFO && !isRecordedInput && c.canWritePipe(source.getKey()) {
+			if data, err := peekPipe(sourcePath); !errors.Is(err, unix.EAGAIN) {
+				writeSource = func(destination io.Writer, length int64) error {
+					_, copyErr := io.CopyN(destination, bytes.NewReader(data), length)
+					return cmp.Or(err, copyErr)
+				}
+				return
+			}
+		}
+		// The data of a stream cannot be read twice. EINVAL makes the program fall back to read and write.
+		c.step, c.handleResult = Step{}, nil
+		c.denyCall(unix.EINVAL)
 	}
 }
 

@@ -105,7 +105,7 @@ func (t *tracer) prepareFiles(directory string) error {
 			t.summary.RootCopies = append(t.summary.RootCopies, t.journal.copyPath(root))
 		}
 		t.summary.InheritedFiles = map[int]InheritedFile{}
-		if err := visitInheritedDescriptors(t.saveDescriptor); err != nil {
+		if err := errors.Join(t.saveDescriptor(unix.Stdin), visitInheritedDescriptors(t.saveDescriptor)); err != nil {
 			return err
 		}
 	} else {
@@ -115,6 +115,11 @@ func (t *tracer) prepareFiles(directory string) error {
 		}
 		if err := visitInheritedDescriptors(t.Rerun.replaceDescriptor); err != nil {
 			return err
+		}
+		if _, isSaved := t.Rerun.InheritedFiles[unix.Stdin]; isSaved {
+			if err := t.Rerun.replaceDescriptor(unix.Stdin); err != nil {
+				return fmt.Errorf("standard input: %w", err)
+			}
 		}
 	}
 	return t.WalkFiles(func(absolutePath string, location Location) error {

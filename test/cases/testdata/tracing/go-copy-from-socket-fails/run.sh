@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: Go's `io.Copy` from a socket to a file fails under `trace`, and leaves the user's file empty
-# known-bug
 # A Go program that calls io.Copy from a socket to a traced file must be traced, and must leave the same file as without tracing.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

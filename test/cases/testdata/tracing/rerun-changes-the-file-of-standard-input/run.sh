@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Reruns change the attributes of the user's file that is the standard input
 # requires: python3
-# known-bug
 # A rerun must not change the metadata of the user's file that is its standard input.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
