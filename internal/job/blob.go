@@ -30,7 +30,7 @@ func ReadBlob(ctx context.Context, environment Environment, hash digest.Hash) ([
 func DecodeBlob(ctx context.Context, environment Environment, hash digest.Hash, pointer any) error {
 	encoded, err := ReadBlob(ctx, environment, hash)
 	if err == nil {
-		err = codec.Unmarshal(encoded, pointer)
+		err = codec.UnmarshalStrictly(encoded, pointer)
 	}
 	if err != nil {
 		return fmt.Errorf("read the %T in blob %s: %w", pointer, hash, err)

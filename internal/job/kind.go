@@ -29,7 +29,7 @@ func (k Kind[Arguments]) NewUnit(arguments Arguments, blobs ...digest.Hash) Unit
 	return Unit{Payload: codec.MustMarshal(payload), Blobs: slices.DeleteFunc(slices.Clone(blobs), digest.Hash.IsZero)}
 }
 
-// DecodeArguments is the inverse of NewUnit.
+// DecodeArguments is the inverse of NewUnit. It refuses an unknown field, which stands for work that this build would omit.
 func (k Kind[Arguments]) DecodeArguments(unit Unit) (arguments Arguments, err error) {
 	payload, err := decodePayload(unit.Payload)
 	switch {
@@ -38,7 +38,7 @@ func (k Kind[Arguments]) DecodeArguments(unit Unit) (arguments Arguments, err er
 	case payload.Kind != string(k):
 		return arguments, fmt.Errorf("the unit has the kind %.40q, expected %q", payload.Kind, k)
 	}
-	if err := codec.Unmarshal(payload.Arguments, &arguments); err != nil {
+	if err := codec.UnmarshalStrictly(payload.Arguments, &arguments); err != nil {
 		return arguments, fmt.Errorf("invalid arguments of a unit of the kind %q: %w", k, err)
 	}
 	return arguments, nil

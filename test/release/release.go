@@ -13,6 +13,9 @@ import (
 // Commits identifies the releases, oldest first. Tags are not copied with every clone.
 var Commits = []string{"0a65bac", "36b1068", "0f8e7ff", "71c2008"}
 
+// LatestEngine is the version.Engine of the latest release. The descriptions in testdata are final up to it.
+const LatestEngine = "6"
+
 // ErrNoHistory means that git is missing, or that the working directory is not in a clone that has the commit.
 var ErrNoHistory = errors.New("the commit of the release is not available")
 

@@ -11,14 +11,19 @@ import (
 )
 
 var (
-	encoder = requireValue(cbor.EncOptions{Time: cbor.TimeRFC3339Nano, Sort: cbor.SortBytewiseLexical}.EncMode())
-	// The decoder checks each length against its input before it allocates, so lengths need no other limit.
-	decoder = requireValue(cbor.DecOptions{
-		MaxArrayElements: math.MaxInt32,
-		MaxMapPairs:      math.MaxInt32,
-		UTF8:             cbor.UTF8DecodeInvalid, // File names are arbitrary bytes.
-	}.DecMode())
+	encoder       = requireValue(cbor.EncOptions{Time: cbor.TimeRFC3339Nano, Sort: cbor.SortBytewiseLexical}.EncMode())
+	decoder       = newDecoder(cbor.ExtraDecErrorNone)
+	strictDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
 )
+
+func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+	return requireValue(cbor.DecOptions{
+		MaxArrayElements:  math.MaxInt32,
+		MaxMapPairs:       math.MaxInt32,
+		UTF8:              cbor.UTF8DecodeInvalid, // File names are arbitrary bytes.
+		ExtraReturnErrors: extraErrors,
+	}.DecMode())
+}
 
 func requireValue[T any](value T, err error) T {
 	if err != nil {
@@ -35,3 +40,6 @@ func MustMarshal(value any) []byte { return requireValue(Marshal(value)) }
 
 // Unmarshal decodes the result of Marshal into the pointer value.
 func Unmarshal(data []byte, value any) error { return decoder.Unmarshal(data, value) }
+
+// UnmarshalStrictly is Unmarshal that returns an error for a field that the type of value lacks.
+func UnmarshalStrictly(data []byte, value any) error { return strictDecoder.Unmarshal(data, value) }

@@ -26,14 +26,19 @@ func (s *Server) migrateLedger(ctx context.Context) error {
 	return err
 }
 
-// raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release.
+// raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release. A new or restored cluster
+// also begins with ledger.OldestRelease. Followers observe their peers too, so that the death of one does not prevent the raise.
 func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
-	if s.getRelease().Includes(s.config.Release) || s.requireLeadership() != nil {
+	if s.getRelease().Includes(s.config.Release) {
 		return
 	}
-	addresses := s.getStatus().GetAddresses()
-	peers, err := s.describePeers(ctx, addresses)
-	if err != nil || slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(s.config.Release) }) {
+	peers, err := s.describePeers(ctx, s.getStatus().GetAddresses())
+	if slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(s.config.Release) }) {
+		s.arePeersUpgraded.Store(false)
+	} else if err == nil {
+		s.arePeersUpgraded.Store(true)
+	}
+	if !s.arePeersUpgraded.Load() || s.requireLeadership() != nil {
 		return
 	}
 	if _, err := s.proposeCommand(ctx, ledger.Command{Release: s.config.Release}); err == nil {
@@ -42,7 +47,10 @@ func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
 }
 
 // checkEngine returns why the cluster accepts no job of a client with engine, or nil.
-func (s *Server) checkEngine(engine string) *api.Error {
+func (s *Server) checkEngine(ctx context.Context, engine string) *api.Error {
+	if !s.getRelease().Includes(ledger.Release{EngineVersion: engine}) {
+		s.raiseRelease(ctx, 0)
+	}
 	release := s.getRelease()
 	switch {
 	case release.HasRetired(engine):

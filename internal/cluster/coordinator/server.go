@@ -89,6 +89,8 @@ type Server struct {
 	earlierLedger atomic.Pointer[backup.LedgerCopy]
 	// hasSynchronized means that the ledger has been up to date at least once since the start.
 	hasSynchronized atomic.Bool
+	// arePeersUpgraded means that all peers have run Config.Release at once, and none has answered with an earlier one since.
+	arePeersUpgraded atomic.Bool
 
 	// agingStart is the beginning of the time that the next call of expireJobs counts.
 	agingStart ledgerObservation
