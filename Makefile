@@ -9,7 +9,7 @@ TEST = $(GO) test -count=1 -vet=off -timeout 30m
 # go test starts packages in this order, so those that take longest are first.
 PACKAGES = ./test/fault ./test/differential ./test/enginefaults ./test/designs ./test/mutants ./internal/class/check ./...
 
-.PHONY: build test test-all test-cases test-upgrade test-staged test-delays race lint demo dist clean
+.PHONY: build test test-all test-cases test-missed-bugs test-fault-builds test-upgrade test-staged test-delays race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
@@ -24,6 +24,13 @@ test-all:
 
 test-cases:
 	$(TEST) ./test/cases -cases -parallel 12
+
+# Each build runs the quick suite, in about 40 core-minutes if it passes.
+test-missed-bugs:
+	$(TEST) ./test/designs -quick-suite -run '^TestQuickSuiteFindsMissedFaultBugs$$'
+
+test-fault-builds:
+	$(TEST) -timeout 0 ./test/designs -quick-suite -run '^TestQuickSuiteJudgesFaultBuilds$$'
 
 FAULTS = $(GO) run ./bench/faults local --cores 6 --developers 4
 

@@ -72,7 +72,7 @@ func TestTracedPrograms(t *testing.T) {
 		{program: "sqlite3", example: "sqlite", variant: "FULL", expected: []string{"durability unlink mark"}},
 		{program: "sqlite3", example: "sqlite", variant: "EXTRA"},
 		{program: "sqlite3", example: "sqlite", variant: "WAL", traceFlags: []string{"--exclude", "*-shm"}},
-		{program: "git", example: "git", variant: "default", checkFlags: []string{"--state-budget", "6", "--skip-fix-tests"},
+		{program: "git", example: "git", variant: "default", checkFlags: []string{"--state-budget", "120"},
 			expected: []string{"durability rename mark", "order write link", "order write rename"}},
 	} {
 		t.Run(test.example+"-"+test.variant, func(t *testing.T) {

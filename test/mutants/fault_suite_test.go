@@ -23,8 +23,11 @@ var faultSuiteName = flag.String("fault-suite", "", "run the workloads with faul
 
 // Without -fault-suite, only these workloads and mutants run.
 var (
-	defaultFaultWorkloads = []string{"faults-append-and-sync", "faults-racing-rename", "faults-partial-rewrite"}
-	defaultFaultMutants   = []string{"fdatasync-error-ignored", "repeated-boot-verifier", "rename-not-cached", "read-error-is-hole"}
+	defaultFaultWorkloads = []string{
+		"faults-append-and-sync", "faults-racing-rename", "faults-partial-rewrite",
+		"faults-scripts-ext4-ordered-append-and-sync", "faults-scripts-ext4-ordered-racing-rename",
+	}
+	defaultFaultMutants = []string{"fdatasync-error-ignored", "repeated-boot-verifier", "rename-not-cached", "read-error-is-hole"}
 )
 
 // evaluateFaults runs all units of the workload with the given index in suite.GetFaultSuite.
@@ -49,12 +52,17 @@ func evaluateFaults(t *testing.T, targetPath string, index int) report.Summary {
 func TestUnmodifiedBuildSurvivesEveryFault(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	targetPath, workloads := filepath.Join(binaryDirectory, "stripefs"), suite.GetFaultSuite(cmp.Or(*faultSuiteName, suite.Quick))
+	targetPath, workloads := filepath.Join(binaryDirectory, "stripefs"), suite.GetFaultSuite(cmp.Or(*faultSuiteName, suite.Full))
+	selectedCount := 0
 	for index := range workloads.GetWorkloadCount() {
+		if *faultSuiteName == "" && selectedCount == len(defaultFaultWorkloads) {
+			return
+		}
 		workload := workloads.GetWorkload(index)
 		if *faultSuiteName == "" && !slices.Contains(defaultFaultWorkloads, workload.Name) {
 			continue
 		}
+		selectedCount++
 		t.Run(workload.Name, func(t *testing.T) {
 			t.Parallel()
 			summary := evaluateFaults(t, targetPath, index)
@@ -69,6 +77,9 @@ func TestUnmodifiedBuildSurvivesEveryFault(t *testing.T) {
 				t.Log(workload.Script)
 			}
 		})
+	}
+	if selectedCount < len(defaultFaultWorkloads) {
+		t.Errorf("the suite has %d of the workloads %q", selectedCount, defaultFaultWorkloads)
 	}
 }
 

@@ -23,6 +23,9 @@ func TestInterpreterErrorsExcludeFailAndFileSystemErrors(t *testing.T) {
 		true: {
 			`entry = ["a", 1]; "step" + entry[1]`, `{}["a"]`, `int("")`, `io.size()`, `io.size(3)`,
 			`io.write(1, 2, 3)`, `json.decode(b"1")`, `fail("step " + 1)`,
+			`b"".startswith(b"")`, `"".zfill(2)`, `b"" + ""`, `"" < b""`, `json.loads("1")`, `"".join([b""])`, `len()`, `"%08x" % 1`,
+			`""()`, `"%d.%d" % 3`, `range("2")`, `None + 1`, `1 // 0`, `x = []; x.extend(3)`, `x = [1]; x["a"]`, `x, y = len("")`,
+			`steps = [1, 2]; "step" + steps[0]`, `x = [[1, 2]]; "n" + x[0][0]`, `x = {"a": []}; x["a"].append(1); "n" + x["a"][0]`,
 		},
 		false: {
 			`json.decode("{")`, `fail()`, `fail("unknown binary op: string + int")`, `io.size("/missing")`, `sorted([1], key = fail)`,

@@ -125,8 +125,7 @@ func (c *checker) checkSubmissions() {
 				c.acknowledged[submission.JobID] = submission
 			}
 		case c.isRejectedByUpgrade(submission):
-			// Otherwise the earlier nodes may have committed the request, and died before their answer.
-			if submission.Start.After(c.UpgradedAt) {
+			if !c.wasCommittedByEarlierNodes(submission) {
 				c.refusals[submission.Name] = failure
 			}
 		case failure == nil || failure.Code != api.Refused || failure.Message == "" || failure.RetryAfter <= 0:
@@ -153,7 +152,12 @@ func (c *checker) checkReports() {
 	compare := func(source string, actual Result) {
 		submission, isAcknowledged := c.acknowledged[actual.JobID]
 		switch expected := c.getReference(submission); {
-		case !isAcknowledged || submission.HasFaultyTarget || c.isEndedByUpgrade(submission, actual.Status):
+		case !isAcknowledged || submission.HasFaultyTarget:
+		case c.isEndedByUpgrade(submission, actual.Status):
+			if !isPartialResult(actual, expected) {
+				c.addViolation(Determinism, "%s of job %s, which the upgrade has ended, has %.400s and %.2000s, expected a part of %.400s and %.2000s",
+					source, submission.Name, actual.States, actual.Findings, expected.States, expected.Findings)
+			}
 		case actual.Status != expected.Status:
 			c.addViolation(Determinism, "%s of job %s has the status %q, expected %q; error: %q",
 				source, submission.Name, actual.Status, expected.Status, c.latest[actual.JobID].Report.Error)

@@ -18,6 +18,33 @@ func (c *checker) isRejectedByUpgrade(submission Submission) bool {
 		submission.End.After(c.UpgradedAt)
 }
 
+// wasCommittedByEarlierNodes reports whether the nodes of the earlier release have made the job of submission, and died before their answer.
+func (c *checker) wasCommittedByEarlierNodes(submission Submission) bool {
+	return submission.Start.Before(c.UpgradedAt) && !slices.ContainsFunc(c.States, func(state api.Job) bool {
+		return state.Report.Name == submission.Name && state.SubmittedAt.After(c.UpgradedAt)
+	})
+}
+
+// isPartialResult reports whether a job that has ended with partial could have continued to complete.
+func isPartialResult(partial, complete Result) bool {
+	var partialStates, completeStates report.States
+	usesFormerIDs := hasFormerIDs(partial.Findings)
+	partialFindings, partialError := decodeStableFindings(partial.Findings, usesFormerIDs)
+	completeFindings, completeError := decodeStableFindings(complete.Findings, usesFormerIDs)
+	if errors.Join(partialError, completeError, json.Unmarshal(partial.States, &partialStates), json.Unmarshal(complete.States, &completeStates)) != nil {
+		return false
+	}
+	isUnexpected := func(found report.Finding) bool {
+		return !slices.ContainsFunc(completeFindings, func(expected report.Finding) bool {
+			isOtherFile := func(file string) bool { return !slices.Contains(expected.Files, file) }
+			return found.ID == expected.ID && found.Layer == expected.Layer && !isLess(expected.FailedStates, found.FailedStates) &&
+				!slices.ContainsFunc(found.Files, isOtherFile)
+		})
+	}
+	return !isLess(completeStates.Total, partialStates.Total) && !isLess(completeStates.Passed, partialStates.Passed) &&
+		!isLess(completeStates.Failed, partialStates.Failed) && !slices.ContainsFunc(partialFindings, isUnexpected)
+}
+
 // isEndedByUpgrade reports whether a job with a target of the earlier release has ended with status, and with the
 // remedy. The checks of its progress and its witnesses still apply.
 func (c *checker) isEndedByUpgrade(submission Submission, status report.Status) bool {

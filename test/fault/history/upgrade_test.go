@@ -2,9 +2,11 @@ package history
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -103,6 +105,59 @@ func TestJobOfTheNextReleaseHasExactlyTheAddedFiles(t *testing.T) {
 		})
 		if (len(violations) == 0) != test.isValid {
 			t.Errorf("%+v: the violations are %v", test, violations)
+		}
+	}
+}
+
+func hasViolation(h History, promise Promise) bool {
+	return slices.ContainsFunc(Check(h), func(violation Violation) bool { return violation.Promise == promise })
+}
+
+func TestJobThatTheUpgradeEndsHasAPartOfItsResult(t *testing.T) {
+	newCount := func(value int64) report.Count { return report.NewCount(big.NewInt(value)) }
+	newReport := func() report.Report {
+		result := report.Report{JobID: "job", Name: "name", Status: report.Incomplete, Error: "rebuild the target"}
+		result.States = report.States{Total: newCount(9), Passed: newCount(5), Failed: newCount(4)}
+		result.Findings = report.Findings{{ID: "a", CauseID: "a", Layer: "application", Files: []string{"/a"}, FailedStates: newCount(4)}}
+		return result
+	}
+	for name, edit := range map[string]func(*report.Report){
+		"part":          func(r *report.Report) { r.States.Passed, r.States.Failed, r.Findings = newCount(1), newCount(0), nil },
+		"passed states": func(r *report.Report) { r.States.Passed, r.States.Failed, r.Findings = newCount(6), newCount(0), nil },
+		"failed states": func(r *report.Report) { r.States.Passed, r.States.Failed = newCount(0), newCount(5) },
+		"total":         func(r *report.Report) { r.States.Total = newCount(10) },
+		"ID":            func(r *report.Report) { r.Findings[0].ID = "b" },
+		"files":         func(r *report.Report) { r.Findings[0].Files = []string{"/b"} },
+	} {
+		actual, expected := newReport(), newReport()
+		edit(&actual)
+		isViolated := hasViolation(History{
+			HasUpgrade: true, UpgradedAt: time.Unix(100, 0),
+			References: map[string]Result{
+				"w": {Status: report.Complete, States: encodeJSON(expected.States), Findings: encodeJSON(expected.Findings)},
+			},
+			Submissions: []Submission{{Name: "name", JobID: "job", Workload: "w", HasEarlierRelease: true}},
+			States:      []api.Job{{Report: actual}},
+			Reads:       []Read{{Interval: Interval{Start: time.Unix(200, 0), End: time.Unix(201, 0)}, States: []int32{0}}},
+		}, Determinism)
+		if isViolated != (name != "part") {
+			t.Errorf("%s: the result of the check of determinism is %t", name, !isViolated)
+		}
+	}
+}
+
+func TestUpgradedNodesMakeNoJobForARequestThatTheyReject(t *testing.T) {
+	for submittedAt, isViolated := range map[int64]bool{99: false, 101: true} {
+		actual := hasViolation(History{
+			HasUpgrade: true, UpgradedAt: time.Unix(100, 0),
+			Submissions: []Submission{{
+				Interval: Interval{Start: time.Unix(98, 0), End: time.Unix(102, 0)}, Name: "name", HasEarlierRelease: true,
+				Error: api.NewError(api.Forbidden, "install the later release"),
+			}},
+			States: []api.Job{{Report: report.Report{JobID: "job", Name: "name"}, SubmittedAt: time.Unix(submittedAt, 0)}},
+		}, ExplicitRefusal)
+		if actual != isViolated {
+			t.Errorf("a job submitted at %d s is a violation: %t, expected %t", submittedAt, actual, isViolated)
 		}
 	}
 }

@@ -22,8 +22,10 @@ for flag in --server --stripefs; do
 	for checker in check.star check.sh; do
 		trace_job : data
 		crashcut check --json job.trace >baseline.json
+		trace_job : data
+		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, known' || exit 2 # Control.
 		trace_job sync data
-		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 2 # Control.
+		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 2
 		trace_job : data/logs
 		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 1
 	done
