@@ -34,17 +34,26 @@ func TestErrorInAnotherScheduleIsARaceWithATestedBarrier(t *testing.T) {
 
 func TestScheduleThatCannotBeRecordedDoesNotPass(t *testing.T) {
 	w := newWorkspace(t)
+	w.copyScheduleCase("unrecordable_branch.star")
+	w.requireText(w.runCommand(3, "check", "unrecordable_branch.star").stdout, "have no verdict")
+}
+
+func TestStuckPollWithLongLimitIsAFindingWithoutUnexplorableStates(t *testing.T) {
+	w := newWorkspace(t)
 	w.copyScheduleCase("missed_signal.star")
-	w.requireText(w.runCommand(3, "check", "missed_signal.star").stdout, "have no verdict")
+	output := w.runCommand(1, "check", "missed_signal.star").stdout
+	if w.requireText(output, "fail: timeout"); strings.Contains(output, "have no verdict") {
+		t.Errorf("the report has schedules without a verdict:\n%s", output)
+	}
 }
 
 func TestUnrecordedScheduleLeavesNoLabelUnmarked(t *testing.T) {
 	w := newWorkspace(t)
-	content, err := os.ReadFile(filepath.Join("testdata", "schedules", "missed_signal.star"))
+	content, err := os.ReadFile(filepath.Join("testdata", "schedules", "unrecordable_branch.star"))
 	w.requireSuccess(err)
 	w.writeFile("input.star", strings.Replace(string(content), "    if rank", "    io.mark('started')\n    if rank", 1)+
 		"def check(io):\n    io.reached('started')\n")
-	if coverage := w.parseReports(w.runCommand(1, "check", "input.star", "--json").stdout, 1)[0].Coverage; coverage.HasKind("unmarked_labels") {
+	if coverage := w.parseReports(w.runCommand(3, "check", "input.star", "--json").stdout, 1)[0].Coverage; coverage.HasKind("unmarked_labels") {
 		t.Errorf("the coverage is %+v, expected no unmarked label", coverage)
 	}
 }

@@ -3,6 +3,7 @@ package recorder
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/trace"
@@ -42,6 +43,17 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 		event.Site = r.getSiteIndex(located.GetSiteWithCallers())
 	}
 	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true
+}
+
+// ListUnconfirmedErrors describes each rank error of c that recorded, a linearization of c, lacks.
+func (c *Class) ListUnconfirmedErrors(recorded *Trace) (messages []string) {
+	for _, expected := range c.Trace.Events {
+		isConfirmation := func(event trace.Event) bool { return event.IsRankError() && event.Process == expected.Process }
+		if expected.IsRankError() && !slices.ContainsFunc(recorded.Events, isConfirmation) {
+			messages = append(messages, fmt.Sprintf("%s: the search has this error, but its repetition of that schedule does not", expected.Data))
+		}
+	}
+	return messages
 }
 
 // stopRanks unwinds the ranks that still wait. Their open calls fail, and what they do while they unwind is not recorded.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct script is FAILED, because the search reads a variable of a name filter before the loop
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: A poll that counts violations and asserts the count afterwards is PASSED
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"

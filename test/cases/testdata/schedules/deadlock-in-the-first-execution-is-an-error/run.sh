@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: A deadlock of only some schedules makes the script invalid if the first execution has it
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"

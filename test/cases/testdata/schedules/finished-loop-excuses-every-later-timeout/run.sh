@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: A stop-file test in an earlier compute loop hides every later lost wakeup
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"

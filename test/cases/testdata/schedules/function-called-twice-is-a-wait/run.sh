@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: A missing barrier is PASSED if one function makes the same read from two call depths
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"

@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: The code after a timeout is never searched if a global flag guards the fail
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"
