@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -8,6 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/backup"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/result/render"
 )
 
 func newClusterBackupCommand() *cobra.Command {
@@ -50,7 +52,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		Use:   "restore SOURCE... --coordinators HOST:PORT,... --output-directory DIR",
 		Short: "Make a new cluster from a backup",
 		Long: `Make a cluster with a new ID, at any addresses. SOURCE is a result of 'crashcut cluster backup', or the
-data directory of each stopped coordinator, of this or an earlier release. No SOURCE is modified.
+data directory of each stopped coordinator and storage node, of any release. No SOURCE is modified.
 
   DIR/credentials    as from 'crashcut cluster init'. No earlier credential is valid; issue new ones
   DIR/coordinator-1  the data directory of the first of --coordinators. All other nodes start empty
@@ -76,7 +78,7 @@ data directory of each stopped coordinator, of this or an earlier release. No SO
 				summary.ClusterID, summary.JobCount, summary.BlobCount, addresses.coordinators[0],
 				filepath.Join(config.OutputDirectory, backup.FirstCoordinatorDirectoryName),
 				filepath.Join(config.OutputDirectory, credentials.DirectoryName))
-			return reportLostBlobs(summary, "no SOURCE has")
+			return reportRestoreLosses(command, summary)
 		},
 	}
 	addresses.addFlags(command)
@@ -85,6 +87,21 @@ data directory of each stopped coordinator, of this or an earlier release. No SO
 	flags.StringVar(&config.LedgerSource, "ledger-from", "", "restore the jobs of this `SOURCE` (default: the latest)")
 	requireFlags(command, "output-directory")
 	return command
+}
+
+func reportRestoreLosses(command *cobra.Command, summary backup.RestoreSummary) error {
+	for _, err := range summary.UnreadableLedgers {
+		fmt.Fprintf(command.ErrOrStderr(), "Only the blobs were read: %s\n", render.EscapeText(err.Error()))
+	}
+	if summary.OmittedJobCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "--ledger-from has omitted %d jobs that another SOURCE has.\n", summary.OmittedJobCount)
+	}
+	err := reportLostBlobs(summary.Summary, "no SOURCE has")
+	if summary.MayLackJobs {
+		return withExitStatus(exitIncomplete,
+			errors.Join(errors.New("the intact ledgers are no majority of the coordinators, so they may lack acknowledged jobs"), err))
+	}
+	return err
 }
 
 func reportLostBlobs(summary backup.Summary, subject string) error {

@@ -82,16 +82,20 @@ func SelectLatest(copies []LedgerCopy) (LedgerCopy, error) {
 			cmp.Compare(a.countReplacements(), b.countReplacements()), cmp.Compare(b.Origin, a.Origin))
 	})
 	for _, other := range copies {
-		var missingIDs []string
-		for id, isRetained := range other.IsRetained {
-			if _, isKnown := latest.IsRetained[id]; isRetained && !isKnown {
-				missingIDs = append(missingIDs, id)
-			}
-		}
-		if len(missingIDs) > 0 {
+		if missingIDs := latest.listMissingJobs(other); len(missingIDs) > 0 {
 			return latest, fmt.Errorf("the latest ledger is that of %s, but it lacks %d of the jobs of %s, such as %s",
 				latest.Origin, len(missingIDs), other.Origin, slices.Min(missingIDs))
 		}
 	}
 	return latest, nil
+}
+
+// listMissingJobs returns the IDs of the jobs that other retains and c has never had.
+func (c LedgerCopy) listMissingJobs(other LedgerCopy) (ids []string) {
+	for id, isRetained := range other.IsRetained {
+		if _, isKnown := c.IsRetained[id]; isRetained && !isKnown {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
@@ -19,7 +18,7 @@ const FirstCoordinatorDirectoryName = "coordinator-1"
 
 // RestoreConfig is the input of Restore.
 type RestoreConfig struct {
-	// SourceDirectories has a result of Save, or data directories of stopped coordinators of any release.
+	// SourceDirectories has a result of Save, or data directories of stopped coordinators and storage nodes of any release.
 	SourceDirectories []string
 	// LedgerSource, unless empty, is the only such directory whose ledger counts.
 	LedgerSource string
@@ -28,14 +27,25 @@ type RestoreConfig struct {
 	OutputDirectory string
 }
 
+// RestoreSummary describes the result of Restore.
+type RestoreSummary struct {
+	Summary
+	// OmittedJobCount is the number of jobs that only other ledgers than RestoreConfig.LedgerSource have.
+	OmittedJobCount int
+	// UnreadableLedgers has the error of each source of which only the blobs were read.
+	UnreadableLedgers []error
+	// MayLackJobs means that one of those may have been the only one with an acknowledged job.
+	MayLackJobs bool
+}
+
 // Restore creates the credentials of a new cluster and the data directory of its first coordinator. The other nodes
 // start empty, and catch up from that one. It modifies no source.
-func Restore(ctx context.Context, config RestoreConfig) (summary Summary, err error) {
-	ledgerSources := config.SourceDirectories
-	if config.LedgerSource != "" {
-		ledgerSources = []string{config.LedgerSource}
+func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary, err error) {
+	sources, err := readSources(config)
+	if err != nil {
+		return summary, err
 	}
-	latest, err := readLatestLedger(ledgerSources)
+	latest, err := sources.selectLedger(config.LedgerSource)
 	if err != nil {
 		return summary, err
 	}
@@ -43,11 +53,7 @@ func Restore(ctx context.Context, config RestoreConfig) (summary Summary, err er
 	if err != nil {
 		return summary, err
 	}
-	var blobDirectories []string
-	for _, directory := range slices.Concat(config.SourceDirectories, ledgerSources) {
-		blobDirectories = append(blobDirectories, filepath.Join(directory, BlobDirectoryName))
-	}
-	source, err := blobstore.NewDirectorySource(slices.Compact(slices.Sorted(slices.Values(blobDirectories))))
+	source, err := blobstore.NewDirectorySource(sources.blobDirectories)
 	if err != nil {
 		return summary, err
 	}
@@ -63,36 +69,23 @@ func Restore(ctx context.Context, config RestoreConfig) (summary Summary, err er
 				return fmt.Errorf("copy blob %s: %w", hash, err)
 			}
 		}
-		summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
+		summary.Summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
+		summary.OmittedJobCount, summary.UnreadableLedgers = sources.countOmittedJobs(latest), sources.ledgerErrors
+		summary.MayLackJobs = len(sources.ledgerErrors) > 0 && config.LedgerSource == "" && !sources.hasMajority(latest)
 		members := replication.NewFounders(config.Authority.Coordinators)
 		return errors.Join(archive.AddBases(), writeLedger(dataDirectory, summary.ClusterID, members, latest.Snapshot),
-			config.Authority.WriteDirectory(filepath.Join(directory, credentials.DirectoryName)))
+			writeCredentials(filepath.Join(directory, credentials.DirectoryName), config.Authority, content))
 	})
 	return summary, err
 }
 
-func readLatestLedger(directories []string) (LedgerCopy, error) {
-	var copies []LedgerCopy
-	clusterID := ""
-	for _, directory := range directories {
-		state, err := replication.ReadDisk(filepath.Join(directory, LedgerDirectoryName))
-		if err != nil {
-			return LedgerCopy{}, fmt.Errorf("%s is no intact backup or directory of a stopped coordinator: %w", directory, err)
+// writeCredentials gives each credential a name that content has not revoked, because that covers future credentials.
+func writeCredentials(directory string, authority *credentials.Authority, content *ledger.Ledger) error {
+	return authority.WriteDirectoryWithNames(directory, func(role credentials.Role) string {
+		identity := credentials.Identity{Role: role, Name: string(role)}
+		for number := 2; api.IsRevoked(content.Revoked, identity); number++ {
+			identity.Name = fmt.Sprintf("%s-%d", role, number)
 		}
-		clusterID = cmp.Or(clusterID, state.ClusterID)
-		if state.ClusterID != "" && state.ClusterID != clusterID {
-			return LedgerCopy{}, fmt.Errorf("%s belongs to the cluster %s, and an earlier argument to %s",
-				directory, state.ClusterID, clusterID)
-		}
-		current, err := NewLedgerCopy(directory, state)
-		if err != nil {
-			return LedgerCopy{}, fmt.Errorf("%s: %w", directory, err)
-		}
-		copies = append(copies, current)
-	}
-	latest, err := SelectLatest(copies)
-	if err != nil {
-		return latest, fmt.Errorf("%w; pass the directory whose jobs are to be restored to --ledger-from", err)
-	}
-	return latest, nil
+		return identity.Name
+	})
 }

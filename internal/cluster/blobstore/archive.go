@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,9 +30,10 @@ func NewDirectorySource(directories []string) (Source, error) {
 		entries, err := os.ReadDir(filepath.Join(directory, journalDirectoryName))
 		for _, entry := range entries {
 			current := segment{path: filepath.Join(directory, journalDirectoryName, entry.Name())}
-			err = errors.Join(err, current.replayRecords(func(hash digest.Hash, encoded []byte) {
-				journaledCopies[hash] = bytes.Clone(encoded)
-			}))
+			replayError := current.replayRecords(func(hash digest.Hash, encoded []byte) { journaledCopies[hash] = bytes.Clone(encoded) })
+			if !isDamaged(replayError, current.path) {
+				err = errors.Join(err, replayError)
+			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -43,18 +45,32 @@ func NewDirectorySource(directories []string) (Source, error) {
 		}
 		failure := ErrNotFound
 		for _, directory := range directories {
-			file, err := os.Open(filepath.Join(directory, copyDirectoryName, hash.String()))
+			path := filepath.Join(directory, copyDirectoryName, hash.String())
+			file, err := os.Open(path)
 			if err == nil {
 				if err = errors.Join(receive(file), file.Close()); err == nil {
 					return nil
 				}
 			}
-			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
+			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) && !isDamaged(err, path) {
 				failure = err
 			}
 		}
 		return failure
 	}, nil
+}
+
+// isDamaged reports whether err is a bad sector or a failed checksum of the file at path, and not of a destination.
+func isDamaged(err error, path string) bool {
+	failure, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && failure.Path == path &&
+		(errors.Is(failure, syscall.EIO) || errors.Is(failure, syscall.EBADMSG) || errors.Is(failure, syscall.EUCLEAN))
+}
+
+// IsStoreDirectory reports whether directory is the ServiceConfig.Directory of a node, or an Archive.
+func IsStoreDirectory(directory string) bool {
+	info, err := os.Stat(filepath.Join(directory, copyDirectoryName))
+	return err == nil && info.IsDir()
 }
 
 // Archive fills a new directory, which a Service can then open, with verified copies and their bases.

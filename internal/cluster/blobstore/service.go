@@ -101,7 +101,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 		verificationRequests: make(chan struct{}, 1),
 		tracker:              tracker{sources: map[digest.Hash][]source{}},
 		inlineStoreSlots:     semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
-	err := claimDirectory(config.Directory, config.Credential.GetClusterID())
+	_, err := checkOwner(config.Directory, config.Credential.GetClusterID())
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/multiplex"
 )
 
@@ -175,7 +177,7 @@ func callMethod[Request, Response any](
 			foreignAddresses = append(foreignAddresses, current.address)
 		}
 		// The address of a replaced coordinator may belong to another cluster.
-		if len(foreignAddresses) > 0 &&
+		if errors.Is(err, credentials.ErrExpired) || len(foreignAddresses) > 0 &&
 			!slices.ContainsFunc(c.GetCoordinators(), func(address string) bool { return !slices.Contains(foreignAddresses, address) }) {
 			return response, api.NewError(api.Forbidden,
 				"coordinator %s: the credentials belong to another cluster or have expired: %v", current.address, err)

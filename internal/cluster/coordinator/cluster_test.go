@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -35,9 +36,11 @@ type testCluster struct {
 // testNode keeps its port while it is stopped, so that no other process can take it.
 type testNode struct {
 	config coordinator.Config
-	socket *net.TCPListener
-	stop   func()
-	result chan error
+	// credentialName, unless empty, replaces "coordinator".
+	credentialName string
+	socket         *net.TCPListener
+	stop           func()
+	result         chan error
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -105,7 +108,7 @@ func (c *testCluster) startNode(node *testNode) {
 	defer file.Close()
 	listener, err := net.FileListener(file)
 	requireNoError(c.t, err)
-	node.config.Credential = c.issueCredential(credentials.Coordinator, "coordinator")
+	node.config.Credential = c.issueCredential(credentials.Coordinator, cmp.Or(node.credentialName, "coordinator"))
 	ctx, cancel := context.WithCancel(c.ctx)
 	result, stopped := make(chan error, 1), make(chan struct{})
 	go func(config coordinator.Config) {

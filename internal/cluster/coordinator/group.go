@@ -36,6 +36,8 @@ type groupDescription struct {
 	IsFounding  bool `json:"is_founding"`
 	// Release is its Config.Release.
 	Release ledger.Release `json:"release"`
+	// Identity is that of its credential. It is zero in engine version 6.
+	Identity credentials.Identity `json:"identity"`
 	// Peers is its sorted Config.Peers.
 	Peers []string `json:"peers"`
 }
@@ -55,7 +57,7 @@ func (s *Server) describeGroup(context.Context, api.Empty) (groupDescription, er
 	return groupDescription{
 		Address: s.config.Address, Members: members, AppliedIndex: status.AppliedIndex,
 		IsUpgrading: hasEarlierLedger && members == nil, Peers: sortAddresses(s.config.Peers),
-		IsFounding: status.Origin == replication.Founding, Release: s.config.Release,
+		IsFounding: status.Origin == replication.Founding, Release: s.config.Release, Identity: s.config.Credential.GetIdentity(),
 	}, nil
 }
 
@@ -186,6 +188,10 @@ func mergeDescriptions(descriptions []groupDescription) (members []replication.M
 func (s *Server) chooseSlot(members []replication.Member) (replication.State, error) {
 	addresses := replication.ListAddresses(members)
 	if slot := slices.Index(addresses, s.config.Address); slot >= 0 {
+		if s.isReplacementAtSameAddress(members, slot) {
+			s.config.Logger.Info("replacing a coordinator", "replaced_address", s.config.Address)
+			members[slot] = replication.Member{Generation: members[slot].Generation + 1, Address: s.config.Address}
+		}
 		return replication.State{Slot: slot, Members: members}, nil
 	}
 	slot := slices.Index(addresses, s.config.ReplacedAddress)
@@ -196,4 +202,12 @@ func (s *Server) chooseSlot(members []replication.Member) (replication.State, er
 	s.config.Logger.Info("replacing a coordinator", "replaced_address", s.config.ReplacedAddress)
 	members[slot] = replication.Member{Generation: members[slot].Generation + 1, Address: s.config.Address}
 	return replication.State{Slot: slot, Members: members}, nil
+}
+
+// isReplacementAtSameAddress tells a new machine at the address of slot from its member with an emptied disk.
+func (s *Server) isReplacementAtSameAddress(members []replication.Member, slot int) bool {
+	if memberID := s.config.Credential.GetIdentity().MemberID; memberID != 0 {
+		return memberID == replication.GetMemberID(members, slot)+uint64(len(members))
+	}
+	return s.config.ReplacedAddress == s.config.Address
 }

@@ -149,6 +149,13 @@ func (s *Server) revokeCredentials(ctx context.Context, request api.RevokeReques
 		return api.Empty{}, api.NewError(api.Invalid,
 			"the leader %s uses this credential; restart the coordinators with another one first", s.config.Address)
 	}
+	addresses := s.getStatus().GetAddresses()
+	peers, _ := s.describePeers(ctx, addresses) // One that does not answer is no part of the remaining majority.
+	remaining := slices.DeleteFunc(slices.Clone(peers), func(d groupDescription) bool { return api.IsRevoked(keys, d.Identity) })
+	if len(remaining) < len(peers) && 1+len(remaining) <= len(addresses)/2 {
+		return api.Empty{}, api.NewError(api.Invalid,
+			"%d of %d coordinators would remain; restart those that use this credential with another one first", 1+len(remaining), len(addresses))
+	}
 	_, err := s.proposeCommand(ctx, ledger.Command{Revoke: &request})
 	if err == nil {
 		s.config.Logger.Info("credentials revoked", "keys", request.Keys, "operator", caller.Name)

@@ -48,7 +48,7 @@ func (c *testCluster) restoreCluster(nodes []*testNode, sourceDirectories ...str
 		node.config.DataDirectory = filepath.Join(directory, fmt.Sprint("coordinator-", index+1))
 		c.startNode(node)
 	}
-	return summary
+	return summary.Summary
 }
 
 // requireJobs requires exactly the jobs with expectedIDs, and their traces.

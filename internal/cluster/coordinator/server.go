@@ -25,7 +25,6 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
-	"lakemoor.example/crashcut/internal/cluster/multiplex"
 	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/internal/job"
@@ -215,14 +214,13 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 	if err := durable.MakeEmptyDirectory(filepath.Join(config.DataDirectory, downloadDirectoryName)); err != nil {
 		return nil, err
 	}
-	s = &Server{config: config, httpClient: config.Credential.NewHTTPClient(credentials.Coordinator)}
-	transport := multiplex.NewTransport(s.httpClient.Transport.(*http.Transport))
-	s.httpClient.Transport, transport.RequestLimit = transport, replication.LargeSendSize
+	s = &Server{config: config}
 	if s.build, err = job.GetBuildHash(); err != nil {
 		return nil, err
 	}
 	s.metrics = newMetrics(s)
 	s.machine = newMachine(config.Logger, s.metrics)
+	s.httpClient = &http.Client{Transport: &peerTransport{credential: config.Credential, revokedKeys: &s.machine.revokedKeys}}
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
 		Directory:        filepath.Join(config.DataDirectory, backup.BlobDirectoryName),
 		Address:          config.Address,
@@ -246,6 +244,9 @@ func (s *Server) createReplica(disk *replication.Disk, state replication.State) 
 		return err
 	}
 	if err := checkMemberID(s.config.Credential.GetIdentity(), state.Members, state.Slot); err != nil {
+		return err
+	}
+	if err := s.blobs.ClaimDirectory(); err != nil {
 		return err
 	}
 	replica, err := replication.NewReplica(replication.Config{

@@ -81,7 +81,7 @@ func ReadAuthority(path string) (*Authority, error) {
 	return &authority, nil
 }
 
-// WriteFile stores the authority durably, readable by its owner only.
+// WriteFile stores the authority durably. Only the owner can read a new file.
 func (a *Authority) WriteFile(path string) error { return writePrivateFile(path, a) }
 
 // GetClusterID returns the ID of the authority's cluster.

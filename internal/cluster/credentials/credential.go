@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -68,7 +72,7 @@ func (c *Credential) parseCertificates() error {
 	return err
 }
 
-// WriteFile stores the credential atomically and durably, readable by its owner only.
+// WriteFile stores the credential atomically and durably. Only the owner can read a new file.
 func (c *Credential) WriteFile(path string) error { return writePrivateFile(path, c) }
 
 // GetIdentity returns the identity that peers see.
@@ -101,10 +105,31 @@ func readVersionedFile(path string, value any, version *int) error {
 	return nil
 }
 
+// writePrivateFile replaces the target of a symbolic link, and keeps the owner and the mode of an existing file, so that a
+// renewal by root locks out no node.
 func writePrivateFile(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(data, '\n'))
+	data = append(data, '\n')
+	var previous unix.Stat_t
+	if err := unix.Stat(path, &previous); errors.Is(err, fs.ErrNotExist) {
+		return durable.WriteFile(path, data)
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	err = durable.ReplaceFile(path, func(file *os.File) error {
+		_, err := file.Write(data)
+		groupError := file.Chown(-1, int(previous.Gid))
+		if previous.Mode&0o070 == 0 { // An owner need not be a member of a group that has no access.
+			groupError = nil
+		}
+		return errors.Join(err, groupError, file.Chmod(fs.FileMode(previous.Mode).Perm()), file.Chown(int(previous.Uid), -1), file.Sync(), file.Close())
+	})
+	if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(filepath.Dir(path))
 }

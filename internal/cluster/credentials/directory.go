@@ -30,6 +30,11 @@ func (a *Authority) InitializeDirectory(directory string) error {
 
 // WriteDirectory writes those of the files of a credential directory that do not exist yet.
 func (a *Authority) WriteDirectory(directory string) error {
+	return a.WriteDirectoryWithNames(directory, func(role Role) string { return string(role) })
+}
+
+// WriteDirectoryWithNames is WriteDirectory whose credentials have the results of getName as names.
+func (a *Authority) WriteDirectoryWithNames(directory string, getName func(Role) string) error {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
@@ -37,7 +42,7 @@ func (a *Authority) WriteDirectory(directory string) error {
 		return err
 	}
 	for fileName, role := range map[string]Role{CoordinatorFileName: Coordinator, WorkerFileName: Worker, ClientFileName: Operator} {
-		credential, err := a.Issue(role, string(role))
+		credential, err := a.Issue(role, getName(role))
 		if err == nil {
 			err = writeIfMissing(filepath.Join(directory, fileName), credential.WriteFile)
 		}

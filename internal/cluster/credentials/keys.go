@@ -13,6 +13,9 @@ import (
 // reloadInterval is the least time between two reads of a credential's file.
 const reloadInterval = time.Second
 
+// ErrExpired means that the caller's own credential has expired, so that no server accepts it.
+var ErrExpired = errors.New("expired")
+
 // keySet is the part of a credential that a renewal replaces. It is immutable.
 type keySet struct {
 	keyPair  tls.Certificate
@@ -54,8 +57,8 @@ func (c *Credential) getKeys() *keySet {
 func (c *Credential) getClientCertificate(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 	keyPair := &c.getKeys().keyPair
 	if expiry := keyPair.Leaf.NotAfter; time.Now().After(expiry) {
-		return nil, &tls.CertificateVerificationError{Err: fmt.Errorf("the credential of %q expired at %s; run 'crashcut cluster renew'",
-			c.identity.Name, expiry.Format(time.RFC3339))}
+		return nil, &tls.CertificateVerificationError{Err: fmt.Errorf("the credential of %q %w at %s; run 'crashcut cluster renew'",
+			c.identity.Name, ErrExpired, expiry.Format(time.RFC3339))}
 	}
 	return keyPair, nil
 }

@@ -40,6 +40,9 @@ var (
 	crcTable     = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// ErrInUse means that another process has the Disk open.
+var ErrInUse = bbolterrors.ErrTimeout
+
 // diskHeader is all of a State but the entries and the snapshot's data.
 type diskHeader struct {
 	Version   int       `json:"version"`
@@ -91,7 +94,7 @@ func OpenDisk(directory, clusterID string) (*Disk, State, error) {
 		d.database, err = openDatabase(path, false)
 	}
 	switch {
-	case errors.Is(err, bbolterrors.ErrTimeout), errors.Is(err, fs.ErrPermission):
+	case errors.Is(err, ErrInUse), errors.Is(err, fs.ErrPermission):
 		return nil, State{}, fmt.Errorf("open %s, which no other coordinator may use: %w", path, err)
 	case err != nil:
 		return nil, State{}, fmt.Errorf("read %s: %w; if the other coordinators are intact, remove this directory and start again", directory, err)

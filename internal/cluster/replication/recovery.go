@@ -126,11 +126,11 @@ func (n *Node) evaluatePeerReports() error {
 	return nil
 }
 
-// countIntactDisks counts those among the node and reporters that show no loss.
+// countIntactDisks counts those among the node and reporters that show no loss. An Emptied disk may have any prefix of the log.
 func (n *Node) countIntactDisks(reporters []peer) (count int) {
-	own := peer{report: &Envelope{Origin: n.origin, Position: n.log.getPosition()}}
+	own := peer{report: &Envelope{Origin: n.origin}}
 	for _, p := range append(slices.Clip(reporters), own) {
-		if p.report.Origin != Emptied || p.report.Position.Index > 0 {
+		if p.report.Origin != Emptied {
 			count++
 		}
 	}

@@ -165,7 +165,7 @@ func (m *countingMachine) Apply(uint64, []byte) (any, error) { m.appliedCount++;
 
 // The saved commit index may be behind, so a sole member must not answer from it.
 func TestSoleMemberReadsAfterReplayingItsLog(t *testing.T) {
-	state := State{Members: make([]Member, 1), HardState: HardState{Term: 1, Vote: 1, Commit: 1}}
+	state := State{Members: make([]Member, 1), HardState: HardState{Term: 1, Vote: 1, Commit: 1}, Origin: Established}
 	for index := range uint64(3) {
 		state.Entries = append(state.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, 20)})
 	}
@@ -239,5 +239,44 @@ func TestFollowerWithASlowDiskWaitsForItsLeadersWrite(t *testing.T) {
 	}
 	if silence < 6*time.Second || silence > 16*time.Second {
 		t.Errorf("the follower campaigned after %s, expected 3 to 8 writes of 2s", silence)
+	}
+}
+
+func TestPartlyRefilledDiskIsNotIntact(t *testing.T) {
+	for _, restartsAfterPrefix := range []bool{false, true} {
+		state := State{Members: make([]Member, 3)}
+		if restartsAfterPrefix {
+			state.HardState.Term, state.Entries = 1, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1))}}
+		}
+		node := newTestNode(t, state)
+		exchangeMessage(t, node, Envelope{From: 2, Term: 1, Position: Position{1, 1}, IsCurrent: true}, nil)
+		if !restartsAfterPrefix {
+			exchangeMessage(t, node, Envelope{From: 1, Term: 1, Position: Position{1, 100}, IsCurrent: true}, &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Term: new(uint64(1)), Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1))}},
+			})
+		}
+		members := slices.Clone(node.members)
+		members[1].Incarnation++
+		requireNoError(t, node.Receive(Envelope{From: 1, Members: members, Origin: Emptied}))
+		_, err := node.Flush()
+		if requireNoError(t, err); node.log.getPosition().Index != 1 || !node.GetStatus().HasLostMajority {
+			t.Errorf("restartsAfterPrefix is %t: the position is %v and the status %+v, expected index 1 and a lost majority",
+				restartsAfterPrefix, node.log.getPosition(), node.GetStatus())
+		}
+	}
+}
+
+// Old directories on a majority must not undo what the remaining member has.
+func TestMajorityWithOldDisksSupportsOnlyTheLatestLog(t *testing.T) {
+	node := newTestNode(t, State{Members: make([]Member, 5), Origin: Established})
+	for slot := 1; slot < 4; slot++ {
+		exchangeMessage(t, node, Envelope{From: slot, Term: 5, Position: Position{4, 10}}, nil)
+	}
+	if isVoteGranted(t, node, 6, Position{4, 10}) {
+		t.Error("voted without the report of the fifth member")
+	}
+	exchangeMessage(t, node, Envelope{From: 4, Term: 5, Position: Position{4, 12}, IsCurrent: true}, nil)
+	if isVoteGranted(t, node, 6, Position{4, 10}) || !isVoteGranted(t, node, 6, Position{4, 12}) {
+		t.Error("the vote did not go to the latest log alone")
 	}
 }

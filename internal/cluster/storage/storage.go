@@ -62,6 +62,9 @@ func Run(ctx context.Context, config Config) error {
 			config.Logger.Warn("coordinator call failed", "error", err)
 		}
 		if err == nil && !isServing {
+			if err := service.ClaimDirectory(); err != nil {
+				return err
+			}
 			isServing = true
 			config.Logger.Info("storage node started", "address", config.Address)
 			group.Go(func() error { service.Run(ctx); return nil })

@@ -96,24 +96,18 @@ func Run(ctx context.Context, config Config) error {
 // prepareDirectory creates or checks the credentials, and returns the operator's.
 func prepareDirectory(config Config) (*credentials.Credential, error) {
 	directory := filepath.Join(config.DataDirectory, credentials.DirectoryName)
-	authority, err := credentials.ReadAuthority(filepath.Join(directory, credentials.AuthorityFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		var addresses []string
-		if addresses, err = findFreeAddresses(config.Host, config.CoordinatorCount); err == nil {
-			authority, err = credentials.NewAuthority(addresses)
-		}
-		if err == nil {
-			err = authority.InitializeDirectory(directory)
-		}
+	if err := prepareCredentials(config, directory); err != nil {
+		return nil, err
 	}
+	operator, err := credentials.ReadFile(filepath.Join(directory, credentials.ClientFileName))
 	if err != nil {
 		return nil, err
 	}
-	if count := len(authority.Coordinators); count != config.CoordinatorCount {
+	if count := len(operator.Coordinators); count != config.CoordinatorCount {
 		return nil, fmt.Errorf("%s holds a cluster of %d coordinators, not %d", config.DataDirectory, count, config.CoordinatorCount)
 	}
 	ledgers, err := fs.Glob(os.DirFS(config.DataDirectory), "coordinator-*/"+backup.LedgerDirectoryName)
-	if err == nil && len(ledgers) == 0 && credentials.GetFoundingToken(directory).Verify(authority.GetClusterID()) != nil {
+	if err == nil && len(ledgers) == 0 && credentials.GetFoundingToken(directory).Verify(operator.GetClusterID()) != nil {
 		return nil, fmt.Errorf("all ledgers of the cluster in %s are gone; run 'crashcut cluster restore', "+
 			"or remove that directory to found a new cluster", config.DataDirectory)
 	}
@@ -121,11 +115,33 @@ func prepareDirectory(config Config) (*credentials.Credential, error) {
 	if err := errors.Join(os.RemoveAll(filepath.Join(config.DataDirectory, credentials.ClientFileName)),
 		os.RemoveAll(filepath.Join(config.DataDirectory, pidDirectoryName)),
 		os.Mkdir(filepath.Join(config.DataDirectory, pidDirectoryName), 0o700),
-		os.MkdirAll(filepath.Join(config.DataDirectory, logDirectoryName), 0o700),
-		authority.WriteDirectory(directory)); err != nil {
+		os.MkdirAll(filepath.Join(config.DataDirectory, logDirectoryName), 0o700)); err != nil {
 		return nil, err
 	}
-	return credentials.ReadFile(filepath.Join(directory, credentials.ClientFileName))
+	return operator, nil
+}
+
+// prepareCredentials completes directory. An existing cluster needs no authority, which the operator may have moved.
+func prepareCredentials(config Config, directory string) error {
+	authority, err := credentials.ReadAuthority(filepath.Join(directory, credentials.AuthorityFileName))
+	if err == nil {
+		return authority.WriteDirectory(directory)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, pattern := range []string{credentials.DirectoryName + "/*.json", "coordinator-*/" + backup.LedgerDirectoryName} {
+		if paths, err := fs.Glob(os.DirFS(config.DataDirectory), pattern); err != nil || len(paths) > 0 {
+			return err
+		}
+	}
+	addresses, err := findFreeAddresses(config.Host, config.CoordinatorCount)
+	if err != nil {
+		return err
+	}
+	if authority, err = credentials.NewAuthority(addresses); err != nil {
+		return err
+	}
+	return authority.InitializeDirectory(directory)
 }
 
 func findFreeAddresses(host string, count int) (addresses []string, err error) {

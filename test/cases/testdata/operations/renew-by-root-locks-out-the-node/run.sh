@@ -1,7 +1,6 @@
 #!/bin/sh
 # Bug: `cluster renew` from root's cron makes the credential unreadable for its node, which silently expires
 # requires: root
-# known-bug
 # Needs root, because the worker runs as another user. Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 fail_setup() { echo "HARNESS FAILURE: $1"; exit 2; }
 [ "$(id -u)" = 0 ] || fail_setup "this script needs root"

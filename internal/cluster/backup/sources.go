@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+)
+
+// sourceSet is the content of the directories of a RestoreConfig.
+type sourceSet struct {
+	blobDirectories []string
+	ledgers         []LedgerCopy
+	// ledgerErrors has an element for each directory of a coordinator whose ledger is missing or damaged.
+	ledgerErrors []error
+	// intactSlots has the slot of each ledger that is not being refilled.
+	intactSlots map[int]bool
+	clusterID   string
+}
+
+func readSources(config RestoreConfig) (*sourceSet, error) {
+	sources, directories := &sourceSet{intactSlots: map[int]bool{}}, slices.Clone(config.SourceDirectories)
+	if config.LedgerSource != "" && !slices.Contains(directories, config.LedgerSource) {
+		directories = append(directories, config.LedgerSource)
+	}
+	for _, directory := range directories {
+		if err := sources.addDirectory(directory, config.LedgerSource != ""); err != nil {
+			return nil, err
+		}
+	}
+	return sources, nil
+}
+
+func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) error {
+	if blobstore.IsStoreDirectory(directory) { // It is that of a storage node.
+		s.blobDirectories = append(s.blobDirectories, directory)
+		return nil
+	}
+	ledgerDirectory, blobDirectory := filepath.Join(directory, LedgerDirectoryName), filepath.Join(directory, BlobDirectoryName)
+	if _, err := os.Stat(ledgerDirectory); err != nil && !blobstore.IsStoreDirectory(blobDirectory) {
+		return fmt.Errorf("%s is no intact backup or directory of a stopped coordinator or storage node: %w", directory, err)
+	}
+	s.blobDirectories = append(s.blobDirectories, blobDirectory)
+	state, err := replication.ReadDisk(ledgerDirectory)
+	if err != nil {
+		err = fmt.Errorf("%s is no intact backup or directory of a stopped coordinator: %w", directory, err)
+		if errors.Is(err, replication.ErrInUse) || errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		s.ledgerErrors = append(s.ledgerErrors, err)
+		return nil
+	}
+	s.clusterID = cmp.Or(s.clusterID, state.ClusterID)
+	if state.ClusterID != "" && state.ClusterID != s.clusterID && !admitsOtherClusters {
+		return fmt.Errorf("%s belongs to the cluster %s, and an earlier argument to %s", directory, state.ClusterID, s.clusterID)
+	}
+	current, err := NewLedgerCopy(directory, state)
+	if err != nil {
+		s.ledgerErrors = append(s.ledgerErrors, fmt.Errorf("%s: %w", directory, err))
+		return nil
+	}
+	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied {
+		s.intactSlots[state.Slot] = true
+	}
+	return nil
+}
+
+// selectLedger returns the ledger of ledgerSource, or if that is empty, the latest.
+func (s *sourceSet) selectLedger(ledgerSource string) (LedgerCopy, error) {
+	candidates := slices.DeleteFunc(slices.Clone(s.ledgers), func(c LedgerCopy) bool { return ledgerSource != "" && c.Origin != ledgerSource })
+	if len(candidates) == 0 {
+		return LedgerCopy{}, errors.Join(append(s.ledgerErrors,
+			fmt.Errorf("found no intact ledger in %s", cmp.Or(ledgerSource, "the directories; pass a backup or a coordinator's directory too")))...)
+	}
+	latest, err := SelectLatest(candidates)
+	if err != nil {
+		return latest, fmt.Errorf("%w; pass the directory whose jobs are to be restored to --ledger-from", err)
+	}
+	return latest, nil
+}
+
+// hasMajority reports whether the intact ledgers include one with each committed entry.
+func (s *sourceSet) hasMajority(latest LedgerCopy) bool {
+	return len(latest.Members) > 0 && len(s.intactSlots) > len(latest.Members)/2
+}
+
+func (s *sourceSet) countOmittedJobs(selected LedgerCopy) int {
+	var ids []string
+	for _, other := range s.ledgers {
+		ids = append(ids, selected.listMissingJobs(other)...)
+	}
+	slices.Sort(ids)
+	return len(slices.Compact(ids))
+}
