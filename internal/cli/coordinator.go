@@ -30,14 +30,14 @@ heard from both others (or, of five, from three that are running).
 A new cluster starts when one coordinator has the founding-token of 'crashcut cluster init'. It removes
 that file, so that the cluster is founded only once.
 
-To replace a dead machine at a new address, start a coordinator there with --replace.`,
+To replace a dead machine, start a coordinator with an empty directory and --replace.`,
 		Example: `  crashcut coordinator --credentials coordinator.json --data-directory /var/lib/crashcut --address host1:7400
   crashcut coordinator --credentials coordinator.json --data-directory /var/lib/crashcut --address host4:7400 --replace host1:7400`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			limits := config.Limits
 			if min(limits.ActiveJobCount, limits.DeveloperJobCount, limits.PendingUnitCount, limits.RetainedJobCount, config.SnapshotThreshold) <= 0 ||
-				config.MinimumFreeBytes <= 0 || config.Retention <= 0 || config.BlobGracePeriod <= 0 {
+				config.MinimumFreeBytes <= 0 || config.LedgerBytes <= 0 || config.Retention <= 0 || config.BlobGracePeriod <= 0 {
 				return fmt.Errorf("each limit and duration must be positive; see '%s --help'", command.CommandPath())
 			}
 			if config.Credential, err = readNodeCredential(options.credentialPath, credentials.Coordinator); err != nil {
@@ -72,6 +72,7 @@ To replace a dead machine at a new address, start a coordinator there with --rep
 	flags.IntVar(&config.Limits.DeveloperJobCount, "maximum-developer-jobs", defaults.DeveloperJobCount, "the same for the `N` jobs of one developer")
 	flags.IntVar(&config.Limits.PendingUnitCount, "maximum-pending-units", defaults.PendingUnitCount, "refuse new jobs while `N` work units are pending")
 	flags.IntVar(&config.Limits.RetainedJobCount, "maximum-retained-jobs", defaults.RetainedJobCount, "refuse new jobs while `N` are stored, finished or not")
+	flags.Int64Var(&config.LedgerBytes, "maximum-ledger-bytes", coordinator.DefaultLedgerBytes, "keep the stored jobs within `N` bytes, and one developer's within a sixth")
 	flags.Int64Var(&config.MinimumFreeBytes, "minimum-free-bytes", blobstore.DefaultMinimumFreeBytes, "refuse new jobs while the disk has fewer than `N` bytes free")
 	flags.IntVar(&config.SnapshotThreshold, "snapshot-threshold", coordinator.DefaultSnapshotThreshold, "replace the log with a snapshot when it has grown by `N` bytes")
 	flags.DurationVar(&config.Retention, "retention", coordinator.DefaultRetention, "how long a finished job and its blobs are kept")

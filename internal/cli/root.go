@@ -67,7 +67,7 @@ Exit status, the first that applies:
 		newImportCommand(),
 		newClusterCommand(),
 		newCoordinatorCommand(),
-		newWorkerCommand(),
+		newWorkerCommand(), newExecutorCommand(),
 		newStorageCommand(),
 		newNodesCommand(),
 	)

@@ -37,7 +37,7 @@ type workerOptions struct {
 func (o *workerOptions) newFlagSet(defaultSlotCount int) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("worker", pflag.ContinueOnError)
 	flags.IntVar(&o.slotCount, "slots", defaultSlotCount, "number of units that a worker executes at once")
-	flags.Int64Var(&o.memoryMebibytes, "memory-limit", 2048, "`MiB` of memory for the submitted code of one unit")
+	flags.Int64Var(&o.memoryMebibytes, "memory-limit", 2048, "`MiB` of memory for the submitted code of one unit, and again for its trace")
 	flags.Int64Var(&o.scratchMebibytes, "scratch-limit", 4096, "`MiB` of scratch files for one unit")
 	flags.Int64Var(&o.cacheMebibytes, "cache-size", worker.DefaultCacheBytes>>20, "`MiB` of traces and targets that a worker keeps on disk")
 	flags.DurationVar(&o.unitTimeout, "unit-timeout", worker.DefaultUnitTimeout, "time after which a unit is stopped and retried")
@@ -97,6 +97,14 @@ and shared table entries with other workers at --address. On SIGTERM it stops le
 	return command
 }
 
+// executorCommandName is the command of the processes in which a worker executes its units.
+const executorCommandName = "execute-units"
+
+func newExecutorCommand() *cobra.Command {
+	return &cobra.Command{Use: executorCommandName, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return worker.ServeExecutor(analysis.ExecuteUnit) }}
+}
+
 func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOptions, config worker.Config) (err error) {
 	if config.Credential, err = readNodeCredential(nodeFlags.credentialPath, credentials.Worker); err != nil {
 		return err
@@ -131,6 +139,7 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	}
 	config.Name = cmp.Or(config.Name, fmt.Sprintf("%s-%.6s", hostName, digest.HashBytes([]byte(config.DataDirectory))))
 	config.Executor, config.Logger = analysis.ExecuteUnit, nodeFlags.newLogger(command)
+	config.ExecutorArguments = []string{executorCommandName}
 	config.SlotCount, config.UnitTimeout = options.slotCount, options.unitTimeout
 	config.CacheBytes, config.ScratchParent = options.cacheMebibytes<<20, options.scratchParent
 	if !options.isSandboxDisabled {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -59,6 +60,7 @@ func EnterSandbox() error {
 
 // runConfinedRank also returns an error if the rank looks for a file of the user that its sandbox hides.
 func runConfinedRank(launcher sandbox.Launcher, programPath string, environment []string) error {
+	syscall.CloseOnExec(remote.InheritedDescriptor) // A sandbox closes the descriptors that it would inherit implicitly.
 	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
 	command.Env = slices.Concat(command.Env, environment, []string{remote.RankVariable + "=" + os.Getenv(remote.RankVariable)})
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr

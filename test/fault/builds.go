@@ -40,10 +40,10 @@ func (i *injector) hangBuilds(ctx context.Context) error {
 	return cmp.Or(err, stopJobs())
 }
 
-// killTargets kills all busy and idle targets, as the kernel does when it lacks memory, and later all sandboxes.
+// killTargets kills all busy and idle targets, as the kernel does when it lacks memory, and later all executors and sandboxes.
 // A unit fails at most twice, so no job may end because of it.
 func (i *injector) killTargets(ctx context.Context) error {
-	for _, minimumDepth := range []int{2, 1} {
+	for _, minimumDepth := range []int{3, 1} {
 		err := cluster.WaitUntil(ctx, func() error {
 			obstacle := errors.New("no worker has a process")
 			for _, worker := range i.cluster.Workers {

@@ -12,14 +12,34 @@ import (
 
 var (
 	encoder       = requireValue(cbor.EncOptions{Time: cbor.TimeRFC3339Nano, Sort: cbor.SortBytewiseLexical}.EncMode())
-	decoder       = newDecoder(cbor.ExtraDecErrorNone)
-	strictDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
+	decoder       = newDecoder(trustedLimits, cbor.ExtraDecErrorNone)
+	strictDecoder = newDecoder(trustedLimits, cbor.ExtraDecErrorUnknownField)
 )
 
-func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+// trustedLimits admits whatever a container of untrusted values, such as a snapshot, has added to their depth.
+var trustedLimits = Limits{Depth: 256, ElementCount: math.MaxInt32}
+
+// Limits bounds untrusted input. An element of one byte can decode to a struct of hundreds.
+type Limits struct {
+	// Depth is the number of nested arrays and maps, and ElementCount the length of each. They are at least 4 and 16.
+	Depth, ElementCount int
+}
+
+// Unmarshal is the function Unmarshal that tests l before it allocates.
+func (l Limits) Unmarshal(data []byte, value any) error {
+	return newDecoder(l, cbor.ExtraDecErrorNone).Unmarshal(data, value)
+}
+
+// Check returns an error if data exceeds l.
+func (l Limits) Check(data []byte) error {
+	return newDecoder(l, cbor.ExtraDecErrorNone).Wellformed(data)
+}
+
+func newDecoder(limits Limits, extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
 	return requireValue(cbor.DecOptions{
-		MaxArrayElements:  math.MaxInt32,
-		MaxMapPairs:       math.MaxInt32,
+		MaxNestedLevels:   limits.Depth,
+		MaxArrayElements:  limits.ElementCount,
+		MaxMapPairs:       limits.ElementCount,
 		UTF8:              cbor.UTF8DecodeInvalid, // File names are arbitrary bytes.
 		ExtraReturnErrors: extraErrors,
 	}.DecMode())

@@ -10,7 +10,7 @@ import (
 
 // The methods that developers call.
 var (
-	Submit      = Method[SubmitRequest, SubmitResponse]{Name: "submit"}
+	Submit      = Method[SubmitRequest, SubmitResponse]{Name: "submit", ElementLimit: MaximumManifestSize}
 	Remove      = Method[RemoveRequest, Empty]{Name: "remove"}
 	GetJobs     = Method[JobQuery, JobList]{Name: "get-jobs"}
 	ListBatches = Method[Empty, []Batch]{Name: "list-batches"}
@@ -25,7 +25,9 @@ const (
 	// MaximumManifestSize replaces MaximumSubmissionCount with a batch, and also bounds SubmitRequest.Entries.
 	MaximumManifestSize = 50_000
 	MaximumNameLength   = 1024
-	MaximumWait         = 30 * time.Second
+	// MaximumPathLength bounds Entry.Path.
+	MaximumPathLength = 4096
+	MaximumWait       = 30 * time.Second
 )
 
 // SubmitRequest submits jobs whose blobs have been uploaded. With a Batch it is a manifest, which sets

@@ -16,12 +16,17 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 const (
 	contentType = "application/cbor"
 	// MaximumRequestSize bounds a request body in bytes, and with it one log entry.
 	MaximumRequestSize = 64 << 20
+	// defaultElementLimit bounds each array and map of a request, before it is decoded.
+	defaultElementLimit = 1 << 20
+	// maximumRequestDepth admits a result within job.ResultLimits.
+	maximumRequestDepth = job.MaximumResultDepth + 1
 )
 
 // Empty is the request or response of a method that has none.
@@ -32,6 +37,8 @@ type Method[Request, Response any] struct {
 	Name string
 	// RequestLimit, if not 0, replaces MaximumRequestSize.
 	RequestLimit int64
+	// ElementLimit, if not 0, replaces defaultElementLimit.
+	ElementLimit int
 }
 
 func (m Method[Request, Response]) getRequestLimit() int64 {
@@ -87,7 +94,7 @@ func (m Method[Request, Response]) NewHandler(serve func(context.Context, Reques
 			return
 		}
 		if err == nil {
-			err = codec.Unmarshal(body, &request)
+			err = codec.Limits{Depth: maximumRequestDepth, ElementCount: cmp.Or(m.ElementLimit, defaultElementLimit)}.Unmarshal(body, &request)
 		}
 		if err != nil {
 			WriteError(writer, httpRequest, NewError(Invalid, "decode %s request: %v", m.Name, err))

@@ -96,11 +96,29 @@ func (s *Service) handleDelta(_ http.ResponseWriter, request *http.Request, hash
 	}
 	received := &boundedReader{reader: request.Body}
 	err = consumeStream(func(encoded io.Writer) error { return encodeFromDelta(encoded, base, received) },
-		func(encoded io.Reader) error { return s.store.putCopy(hash, encoded) })
+		func(encoded io.Reader) error {
+			return s.store.putCopy(hash, &spaceCheckingReader{reader: encoded, service: s})
+		})
 	if s.metrics.receivedBytes.Add(float64(received.byteCount)); err != nil {
 		return err
 	}
 	return s.replicateBlob(request.Context(), hash)
+}
+
+// spaceCheckingReader ends a copy of unknown size before it takes the reserved space. A delta can repeat its base.
+type spaceCheckingReader struct {
+	reader         io.Reader
+	service        *Service
+	uncheckedBytes int
+}
+
+func (r *spaceCheckingReader) Read(buffer []byte) (int, error) {
+	const checkIntervalBytes = 4 << 20
+	count, err := r.reader.Read(buffer)
+	if r.uncheckedBytes += count; r.uncheckedBytes >= checkIntervalBytes && err == nil {
+		r.uncheckedBytes, err = 0, r.service.CheckFreeSpace()
+	}
+	return count, err
 }
 
 // encodeFromDelta is encodeBlob for the content that compressedDelta describes.

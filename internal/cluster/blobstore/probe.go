@@ -3,7 +3,6 @@ package blobstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -136,10 +135,7 @@ func (s *Service) handleProbes(writer http.ResponseWriter, request *http.Request
 	var probes []probe
 	body, err := api.ReadBody(http.MaxBytesReader(writer, request.Body, 2*maximumProbeCount*maximumInlineBytes), request.ContentLength)
 	if err == nil {
-		err = codec.Unmarshal(body, &probes)
-	}
-	if err == nil && len(probes) > maximumProbeCount {
-		err = fmt.Errorf("the request has %d probes, limit is %d", len(probes), maximumProbeCount)
+		err = codec.Limits{Depth: 4, ElementCount: maximumProbeCount}.Unmarshal(body, &probes)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)

@@ -53,7 +53,7 @@ func TestInvalidProbeDoesNotAffectTheOthersOfItsRequest(t *testing.T) {
 		t.Errorf("the answers are %v and the node has %d copies, expected only the second blob", hasCopy, copyCount)
 	}
 	if _, err := client.sendProbes(node.address, make([]probe, maximumProbeCount+1)); err == nil ||
-		!strings.Contains(err.Error(), "limit is") {
+		!strings.Contains(err.Error(), "max number of elements 64") {
 		t.Errorf("too many probes gave the error %v", err)
 	}
 }

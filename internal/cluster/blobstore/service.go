@@ -223,7 +223,13 @@ func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash 
 
 // storeCopy stores an encoded blob of size bytes, if a sender with that role may use the space.
 func (s *Service) storeCopy(sender credentials.Role, hash digest.Hash, encoded io.Reader, size int64) error {
-	return s.admitCopy(sender, hash, size, func() error { return s.store.putCopy(hash, encoded) })
+	return s.admitCopy(sender, hash, size, func() error {
+		// One content has encodings of any size, so a developer's never replaces an intact copy.
+		if !sender.IsNode() && s.reportCorruption(s.store.retainCopy(hash)) == nil {
+			return cmp.Or(decodeBlob(io.Discard, encoded, hash, s.store.getBase), s.store.retainCopy(hash))
+		}
+		return s.store.putCopy(hash, encoded)
+	})
 }
 
 func (s *Service) admitCopy(sender credentials.Role, hash digest.Hash, size int64, put func() error) error {

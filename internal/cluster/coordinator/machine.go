@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 // machine shares a scheduler.Machine between the replica and the request handlers.
@@ -21,6 +22,7 @@ type machine struct {
 	release     atomic.Pointer[ledger.Release]
 
 	watchers jobWatchers
+	quota    ledgerQuota
 
 	mutex sync.RWMutex
 	state *scheduler.Machine
@@ -64,6 +66,10 @@ func (m *machine) Apply(index uint64, command []byte) (any, error) {
 	result, err := m.state.Apply(index, command)
 	m.copyLedgerFields()
 	effect, _ := result.(ledger.Effect)
+	m.quota.growthBytes.Add(int64(len(command)))
+	if !m.isLeading.Load() { // The leader has counted the copies of results when it admitted them.
+		m.quota.growthBytes.Add(int64(len(effect.Submitted)) * job.MaximumSummaryBytes)
+	}
 	for _, record := range effect.Finished {
 		m.watchers.notifyWatchers(record.ID)
 	}
@@ -86,6 +92,7 @@ func (m *machine) Restore(snapshot []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	defer m.copyLedgerFields()
+	m.quota.growthBytes.Add(int64(len(snapshot)))
 	return m.state.Restore(snapshot)
 }
 

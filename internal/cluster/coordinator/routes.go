@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
@@ -85,7 +86,7 @@ func addMethod[Request, Response any](
 ) {
 	mux.Handle(
 		"POST "+method.GetPath(),
-		s.authorizeRequests(policy, method.NewHandler(func(ctx context.Context, request Request) (Response, error) {
+		s.authorizeRequests(policy, s.limitConcurrentBodies(method.NewHandler(func(ctx context.Context, request Request) (Response, error) {
 			response, err := serve(ctx, request)
 			code := "ok"
 			if err != nil {
@@ -93,8 +94,27 @@ func addMethod[Request, Response any](
 			}
 			s.metrics.requests.WithLabelValues(method.Name, code).Inc()
 			return response, err
-		})),
+		}))),
 	)
+}
+
+// limitConcurrentBodies bounds the memory of the large requests of one credential. The excess is turned away and retried,
+// because an unread body would block the other streams of its connection.
+func (s *Server) limitConcurrentBodies(next http.Handler) http.Handler {
+	const smallBodyBytes, budgetBytes = 32 << 10, 2 * api.MaximumRequestSize
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, size := getCaller(request.Context()), int64(min(uint64(request.ContentLength), api.MaximumRequestSize)) // -1 is unknown.
+		if size > smallBodyBytes && caller.Role != credentials.Coordinator {
+			value, _ := s.bodyBudgets.LoadOrStore(caller, semaphore.NewWeighted(budgetBytes))
+			budget := value.(*semaphore.Weighted)
+			if !budget.TryAcquire(size) {
+				api.WriteError(writer, request, api.NewError(api.Unavailable, "the requests of %q in progress have over %d bytes", caller.Name, budgetBytes))
+				return
+			}
+			defer budget.Release(size)
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func ignoreRequest[Response any](serve func(context.Context) (Response, error)) func(context.Context, api.Empty) (Response, error) {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,8 @@ type Config struct {
 	Release          ledger.Release
 	Limits           ledger.Limits
 	MinimumFreeBytes int64
+	// LedgerBytes bounds the encoded jobs and batches.
+	LedgerBytes int64
 	// Retention is how long a final job is kept, and BlobGracePeriod how long a blob that no job names.
 	Retention       time.Duration
 	BlobGracePeriod time.Duration
@@ -90,6 +93,9 @@ type Server struct {
 	hasSynchronized atomic.Bool
 	// arePeersUpgraded means that all peers have run Config.Release at once, and none has answered with an earlier one since.
 	arePeersUpgraded atomic.Bool
+
+	// bodyBudgets maps the credentials.Identity of a caller to the *semaphore.Weighted of its large requests.
+	bodyBudgets sync.Map
 
 	// agingStart is the beginning of the time that the next call of expireJobs counts.
 	agingStart ledgerObservation
@@ -201,6 +207,7 @@ func (c *Config) setDefaults() {
 	c.Limits.DeveloperJobCount = cmp.Or(c.Limits.DeveloperJobCount, DefaultLimits.DeveloperJobCount)
 	c.Limits.PendingUnitCount = cmp.Or(c.Limits.PendingUnitCount, DefaultLimits.PendingUnitCount)
 	c.Limits.RetainedJobCount = cmp.Or(c.Limits.RetainedJobCount, DefaultLimits.RetainedJobCount)
+	c.LedgerBytes = cmp.Or(c.LedgerBytes, DefaultLedgerBytes)
 	c.Release = cmp.Or(c.Release, ledger.LatestRelease)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, DefaultSnapshotThreshold)

@@ -73,6 +73,10 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 		s.metrics.discardedResults.Inc()
 		return api.CompleteResponse{}, nil
 	}
+	request.Result = request.Result.ApplyLimits() // A worker of engine version 6 has not.
+	if err := s.admitResult(pending.Developer, request); err != nil {
+		return api.CompleteResponse{}, err
+	}
 	if err := s.ensureResultBlobs(ctx, request); err != nil {
 		return api.CompleteResponse{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 // Command is one log entry. At most one of its operations is set. Applying a command again, at once or
@@ -73,6 +74,10 @@ func DecodeCommand(data []byte) (command Command, err error) {
 			return command, fmt.Errorf("decode ledger command of version %d: %w", command.Version, err)
 		}
 		command.Submit.stored = stored.Submit.Request
+	}
+	// Engine version 6 has committed texts of any length.
+	if job.TruncateTexts(command.Complete); command.Submit != nil {
+		job.TruncateTexts(&command.Submit.Request.Entries)
 	}
 	return command, command.checkSupport("command")
 }

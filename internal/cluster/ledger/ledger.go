@@ -128,6 +128,11 @@ func Restore(snapshot []byte) (*Ledger, error) {
 
 // Capture returns a function that encodes the present state. It may run concurrently with Apply.
 func (l *Ledger) Capture() func() ([]byte, error) {
+	captured := l.cloneState()
+	return func() ([]byte, error) { return codec.Marshal(captured) }
+}
+
+func (l *Ledger) cloneState() state {
 	captured := l.state
 	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
 	captured.Workers, captured.WorkerLosses = maps.Clone(l.Workers), slices.Clone(l.WorkerLosses)
@@ -142,7 +147,7 @@ func (l *Ledger) Capture() func() ([]byte, error) {
 		clone.Tree, clone.InlineBlobs = record.Clone(), maps.Clone(record.InlineBlobs)
 		captured.Jobs[index] = &clone
 	}
-	return func() ([]byte, error) { return codec.Marshal(captured) }
+	return captured
 }
 
 func (l *Ledger) buildIndexes() {

@@ -30,7 +30,9 @@ func (l *Ledger) IsPending(id api.UnitID) bool {
 
 // PendingUnit describes a unit whose result would be committed.
 type PendingUnit struct {
-	unit job.Unit
+	// Developer owns the unit's job.
+	Developer string
+	unit      job.Unit
 	// traces has each Spec.Trace with which the unit may have been granted, the latest first. Other units record a script meanwhile.
 	traces []digest.Hash
 }
@@ -41,7 +43,7 @@ func (l *Ledger) FindPendingUnit(id api.UnitID) *PendingUnit {
 		return nil
 	}
 	record := l.jobsByID[id.JobID]
-	pending := &PendingUnit{traces: []digest.Hash{record.GetSpec().Trace}, unit: record.Pending[id.Path]}
+	pending := &PendingUnit{Developer: record.Developer, traces: []digest.Hash{record.GetSpec().Trace}, unit: record.Pending[id.Path]}
 	if record.Summary.Recording != nil {
 		pending.traces = append(pending.traces, record.Summary.Recording.ReplacedTrace, record.Spec.Trace)
 	}

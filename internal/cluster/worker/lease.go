@@ -115,7 +115,7 @@ func (w *worker) waitForHeartbeat(ctx context.Context, previousAt time.Time) {
 
 // announceStop spares the leader the timeout of this worker, and its units a loss.
 func (w *worker) announceStop(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout) // It outlasts an election.
 	defer cancel()
 	state, _ := w.getState()
 	state.HasStopped = true

@@ -21,6 +21,8 @@ const (
 	// abandonDelay is how long an executor may ignore its timeout before the worker gives up on it.
 	abandonDelay        = 30 * time.Second
 	maximumMessageBytes = 4096
+	// signalDelay is how long a signal to all processes of the worker may reach it after one of its children.
+	signalDelay = 100 * time.Millisecond
 )
 
 var (
@@ -94,8 +96,10 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	w.reserve.addUnits(1)
 	result, err := w.executeUnit(ctx, grant, blobs)
 	// A batch scheduler sends its signal to the unit's processes too, so such an error says nothing about the job.
-	if w.stopping.Err() != nil && (err != nil || result.Error != "" || result.HasRetryableError()) {
-		err = errObsolete
+	if !errors.Is(err, errObsolete) && (err != nil || result.Error != "" || result.HasRetryableError()) {
+		if waitForDuration(w.stopping, signalDelay); w.stopping.Err() != nil {
+			err = errObsolete
+		}
 	}
 	w.reserve.endUnit()
 	w.metrics.busySlots.Dec()
@@ -159,12 +163,24 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBl
 		err    error
 	}
 	finished := make(chan completion, 1)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
-		result, err := runner.Execute(ctx, grant.Spec, grant.Unit)
-		finished <- completion{result, err}
+		var completed completion
+		if w.executors != nil {
+			completed.result, completed.err = w.executors.executeUnit(ctx, grant, blobs, runner.Table)
+		} else {
+			completed.result, completed.err = runner.Execute(ctx, grant.Spec, grant.Unit)
+		}
+		finished <- completed
 	}()
 	// Execute makes up to two attempts.
 	if completed, isReceived := receiveWithinTicks(finished, 2*w.config.UnitTimeout+abandonDelay); isReceived {
+		return completed.result, completed.err
+	}
+	if w.executors != nil {
+		cancel(fmt.Errorf("%w: the unit did not finish in %s", execution.ErrTimeout, w.config.UnitTimeout))
+		completed := <-finished
 		return completed.result, completed.err
 	}
 	return job.Result{}, fmt.Errorf("%w of %s", errAbandoned, w.config.UnitTimeout)

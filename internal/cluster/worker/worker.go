@@ -54,9 +54,12 @@ type Config struct {
 	SlotCount int
 	Executor  job.Executor
 	// Sandbox is nil if submitted code is trusted.
-	Sandbox    *sandbox.Limits
-	CacheBytes int64
-	TableBytes int64
+	Sandbox *sandbox.Limits
+	// ExecutorArguments, unless empty, make this program call ServeExecutor. With a Sandbox, such processes then replace
+	// Executor, and have the same memory limit.
+	ExecutorArguments []string
+	CacheBytes        int64
+	TableBytes        int64
 	// ReserveBytes is the memory that stays resident between units. It has no default.
 	ReserveBytes int
 	UnitTimeout  time.Duration
@@ -76,9 +79,11 @@ type worker struct {
 	table       *sharedtable.Node
 	revocations node.Revocations
 	scratchRoot *execution.ScratchRoot
-	processes   *process.Pool
-	reserve     *memoryReserve
-	metrics     metrics
+	// Exactly one of processes and executors is nil.
+	processes *process.Pool
+	executors *executorPool
+	reserve   *memoryReserve
+	metrics   metrics
 	// slotFreed wakes the lease loop. peersChanged wakes the peer list loop with the latest version.
 	slotFreed    chan struct{}
 	peersChanged chan uint64
@@ -117,6 +122,9 @@ func Run(ctx context.Context, config Config) error {
 	defer scratchRoot.Close()
 	if config.Sandbox != nil {
 		if err := sandbox.CheckSupport(ctx, *config.Sandbox, scratchRoot.Path); err != nil {
+			if waitForDuration(ctx, signalDelay); ctx.Err() != nil {
+				return nil
+			}
 			return err
 		}
 	}
@@ -131,15 +139,26 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer cache.Close()
-	processes := process.NewPool(scratchRoot.Path, config.Sandbox, config.SlotCount)
-	defer processes.Close()
-	if err := processes.PrepareSandboxes(cacheDirectory); err != nil {
+	var processes *process.Pool
+	var executors *executorPool
+	if config.Sandbox != nil && len(config.ExecutorArguments) > 0 {
+		executors = &executorPool{arguments: config.ExecutorArguments,
+			config: executorConfig{ScratchRoot: scratchRoot.Path, BlobDirectory: cacheDirectory, Sandbox: *config.Sandbox, Timeout: config.UnitTimeout}}
+		defer executors.closePool()
+		err = executors.prepareExecutors(config.SlotCount)
+	} else {
+		processes = process.NewPool(scratchRoot.Path, config.Sandbox, config.SlotCount)
+		defer processes.Close()
+		err = processes.PrepareSandboxes(cacheDirectory)
+	}
+	if err != nil {
 		return err
 	}
 	tableClient := config.Credential.NewHTTPClient(credentials.Worker)
 	defer tableClient.CloseIdleConnections()
 	w := &worker{
 		config: config, incarnation: incarnation, build: build, cache: cache, scratchRoot: scratchRoot, processes: processes,
+		executors: executors,
 		metrics:   newMetrics(registry, config.SlotCount),
 		client:    coordinators,
 		table:     sharedtable.NewNode(config.Address, config.TableBytes, tableClient, registry),

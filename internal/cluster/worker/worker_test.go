@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -124,6 +125,11 @@ func executeScript(ctx context.Context, spec job.Spec, unit job.Unit, environmen
 	if string(unit.Payload) == "panic" {
 		panic("executor bug")
 	}
+	if string(unit.Payload) == "allocate" {
+		for parts := [][]byte{}; len(parts) < 2048; time.Sleep(time.Millisecond) {
+			parts = append(parts, slices.Repeat([]byte{1}, 1<<20))
+		}
+	}
 	if string(unit.Payload) == "nondeterminism" {
 		return job.Result{Error: branch.ErrNondeterministic.Error()}, nil
 	}
@@ -171,7 +177,9 @@ func startFixture(t *testing.T, config Config) *fixture {
 	config.Listener, config.DataDirectory, config.ScratchParent = testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(
 		t,
 	), t.TempDir(), t.TempDir()
-	config.Address, config.Sandbox = config.Listener.Addr().String(), &sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
+	config.Address = config.Listener.Addr().String()
+	config.Sandbox = cmp.Or(config.Sandbox, &sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30})
+	config.ExecutorArguments = []string{executorArgument}
 	ctx, cancel := context.WithCancel(t.Context())
 	f.config, f.workerAddress, f.stopWorker = config, config.Address, cancel
 	go func() {

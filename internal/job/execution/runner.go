@@ -63,7 +63,7 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 		// A retryable error counts only if it recurs without the memory of earlier units.
 		hasError := result.Error != "" && result.HasRetryableError() || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
 		if !hasError || !environment.hasReusedProcess.Load() {
-			return result, err
+			return result.ApplyLimits(), err
 		}
 	}
 }

@@ -105,6 +105,7 @@ func openMounts(rules policy) ([]bindMount, error) {
 			mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: readOnlyFlags})
 		}
 	}
+	mounts = append(mounts, listOwnProgramMount(rules.OwnPath)...)
 	for index, directory := range rules.SourceDirectories {
 		mounts = append(mounts, bindMount{path: formatSourceMountPoint(index), source: directory, flags: readOnlyFlags})
 	}

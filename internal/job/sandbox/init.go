@@ -78,6 +78,9 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if err := buildFileSystem(rules); err != nil {
 		return 0, err
 	}
+	if err := detachInheritedFiles(rules.InheritedFiles); err != nil {
+		return 0, fmt.Errorf("detach the inherited files: %w", err)
+	}
 	server := programServer{rules: rules}
 	if err := server.detachSources(); err != nil {
 		return 0, err
@@ -86,12 +89,12 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 		return 0, err
 	}
 	if rules.ScratchBytes < math.MaxInt64 {
-		go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.ScratchBytes)) }()
+		go func() { exitWithError(monitorScratchDirectory(rules.ScratchDirectory, rules.Limits)) }()
 	}
 	if len(rules.SourceDirectories) > 0 {
 		return 0, server.servePrograms()
 	}
-	programID, err := syscall.ForkExec(arguments[0], arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})
+	programID, err := syscall.ForkExec(resolveProgram(arguments[0]), arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})
 	if err != nil {
 		return 0, fmt.Errorf("execute %s: %w", arguments[0], err)
 	}

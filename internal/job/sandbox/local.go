@@ -24,7 +24,11 @@ func NewLocalLimits(readablePaths []string) Limits {
 			return !filepath.IsAbs(directory) || !pathExists(directory) || IsWithin(home, directory) || IsWithin(workingDirectory, directory)
 		})
 		for _, directory := range directories {
-			limits.ReadablePaths = append(limits.ReadablePaths, listInstallationPaths(filepath.Clean(directory))...)
+			paths := listInstallationPaths(filepath.Clean(directory))
+			if IsWithin(home, paths[0]) { // The prefix of ~/shims is the home directory.
+				paths = []string{filepath.Clean(directory)}
+			}
+			limits.ReadablePaths = append(limits.ReadablePaths, paths...)
 		}
 		if len(directories) > 0 {
 			limits.Environment = append(limits.Environment, variable+"="+strings.Join(directories, ":"))

@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,7 +36,20 @@ func monitorMemory(limitBytes int64) error {
 }
 
 // measureMemory returns the memory of the processes of the namespace, or an error if they exceed a limit.
-func measureMemory(limitBytes int64) (usedBytes int64, err error) {
+func measureMemory(limitBytes int64) (int64, error) {
+	usedBytes, err := sumMemory(memoryFields...)
+	if usedBytes > limitBytes {
+		return 0, newMemoryError(usedBytes, limitBytes)
+	}
+	return usedBytes, err
+}
+
+func newMemoryError(usedBytes, limitBytes int64) error {
+	return fmt.Errorf("the program uses %d MiB, over the memory limit of %d MiB", usedBytes>>20, limitBytes>>20)
+}
+
+// sumMemory adds getMemoryBytes of the processes of the namespace.
+func sumMemory(fields ...string) (usedBytes int64, err error) {
 	entries, err := os.ReadDir("/proc")
 	if err != nil {
 		return 0, err
@@ -44,18 +59,15 @@ func measureMemory(limitBytes int64) (usedBytes int64, err error) {
 	}
 	for _, entry := range entries {
 		if entry.IsDir() && entry.Name() != "1" {
-			usedBytes += getMemoryBytes(entry.Name())
+			usedBytes += getMemoryBytes(entry.Name(), fields)
 		}
-	}
-	if usedBytes > limitBytes {
-		return 0, fmt.Errorf("the program uses %d MiB, over the memory limit of %d MiB", usedBytes>>20, limitBytes>>20)
 	}
 	return usedBytes, nil
 }
 
 // MeasureProcess returns the usage of a running process, without that of its descendants.
 func MeasureProcess(processID int) Usage {
-	return Usage{CPUTime: getCPUTime(processID), MemoryBytes: getMemoryBytes(strconv.Itoa(processID))}
+	return Usage{CPUTime: getCPUTime(processID), MemoryBytes: getMemoryBytes(strconv.Itoa(processID), memoryFields)}
 }
 
 // getCPUTime returns 0 for a process that has been reaped.
@@ -66,12 +78,15 @@ func getCPUTime(processID int) time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// getMemoryBytes returns the memory of a process that the kernel cannot reclaim, or 0 if it has exited.
-func getMemoryBytes(processID string) (usedBytes int64) {
+// memoryFields are the lines of /proc/PID/status with the memory that the kernel cannot reclaim.
+var memoryFields = []string{"RssAnon", "RssShmem", "VmSwap"}
+
+// getMemoryBytes returns the sum of some memoryFields of a process, or 0 if it has exited.
+func getMemoryBytes(processID string, fields []string) (usedBytes int64) {
 	status, _ := os.ReadFile("/proc/" + processID + "/status")
 	for line := range bytes.Lines(status) {
 		name, value, _ := bytes.Cut(line, []byte(":"))
-		if name := string(name); name == "RssAnon" || name == "RssShmem" || name == "VmSwap" {
+		if slices.Contains(fields, string(name)) {
 			kibibytes, _ := strconv.ParseInt(string(bytes.Trim(value, " \tkB\n")), 10, 64)
 			usedBytes += kibibytes << 10
 		}
@@ -79,14 +94,41 @@ func getMemoryBytes(processID string) (usedBytes int64) {
 	return usedBytes
 }
 
-// monitorScratchDirectory returns when the files below directory exceed limitBytes.
-func monitorScratchDirectory(directory string, limitBytes int64) error {
+// monitorScratchDirectory returns when the files below directory exceed a limit, with the open ones that have no name.
+func monitorScratchDirectory(directory string, limits Limits) error {
 	for {
 		time.Sleep(scratchPollInterval)
-		if usedBytes := MeasureDirectory(directory); usedBytes > limitBytes {
-			return fmt.Errorf("the scratch directory holds %d MiB, over the limit of %d MiB", usedBytes>>20, limitBytes>>20)
+		unlinkedBytes, memoryFileBytes := measureUnnamedFiles()
+		if usedBytes := MeasureDirectory(directory) + unlinkedBytes; usedBytes > limits.ScratchBytes {
+			return fmt.Errorf("the scratch directory holds %d MiB, over the limit of %d MiB", usedBytes>>20, limits.ScratchBytes>>20)
+		}
+		// RssShmem has the mapped pages of those files.
+		if usedBytes, _ := sumMemory("RssAnon", "VmSwap"); memoryFileBytes > 0 && usedBytes+memoryFileBytes > limits.MemoryBytes {
+			return newMemoryError(usedBytes+memoryFileBytes, limits.MemoryBytes)
 		}
 	}
+}
+
+// measureUnnamedFiles returns the space of the unlinked files and of the memfds that the namespace has open.
+func measureUnnamedFiles() (unlinkedBytes, memoryFileBytes int64) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/task/*/fd/*") // A thread can have descriptors of its own.
+	isCounted := map[[2]uint64]bool{}
+	for _, path := range paths {
+		var status unix.Stat_t
+		var mount unix.Statfs_t
+		// An input on a read-only mount may have left the worker's cache.
+		if unix.Stat(path, &status) != nil || status.Nlink > 0 || isCounted[[2]uint64{status.Dev, status.Ino}] ||
+			unix.Statfs(path, &mount) != nil || mount.Flags&unix.ST_RDONLY != 0 {
+			continue
+		}
+		isCounted[[2]uint64{status.Dev, status.Ino}] = true
+		if name, _ := os.Readlink(path); strings.HasPrefix(name, "/memfd:") {
+			memoryFileBytes += status.Blocks * 512
+		} else {
+			unlinkedBytes += inodeBytes + status.Blocks*512
+		}
+	}
+	return unlinkedBytes, memoryFileBytes
 }
 
 // MeasureDirectory returns the space that the files below directory occupy.

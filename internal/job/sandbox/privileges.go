@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +33,11 @@ func dropPrivileges(rules policy) error {
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
 	); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
+	}
+	if rules.ScratchBytes < math.MaxInt64 {
+		if err := keepProcessesDumpable(); err != nil {
+			return fmt.Errorf("keep the descriptors of the program visible: %w", err)
+		}
 	}
 	if getLandlockVersion() < minimumLandlockVersion {
 		return nil

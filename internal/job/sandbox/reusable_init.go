@@ -146,7 +146,7 @@ func (s *programServer) startProgram(program Program, rights []byte) error {
 	copy(files, []uintptr{uintptr(streams[0]), uintptr(streams[1]), uintptr(streams[2]), executable.Fd(), input.Fd()})
 	path := programLink
 	if program.Path == OwnProgramPath {
-		path = OwnProgramPath
+		path = resolveProgram(OwnProgramPath)
 	}
 	s.usage = Usage{}
 	s.programID, err = syscall.ForkExec(path, append([]string{program.Path}, program.Arguments...), &syscall.ProcAttr{

@@ -60,6 +60,9 @@ type policy struct {
 	SourceDirectories []string
 	// Replica is set only by NewReplicaCommand.
 	Replica *Replica
+	// OwnPath is the path that the running program had, and InheritedFiles has the descriptors that its parent has left open.
+	OwnPath        string
+	InheritedFiles []descriptorIdentity
 	// UserID and GroupID are those of the worker, which the init process cannot see until it has mapped them.
 	UserID, GroupID int
 }
@@ -83,6 +86,10 @@ func newInitCommand(ctx context.Context, rules policy, readablePaths []string, p
 		rules.ReadablePaths = append(rules.ReadablePaths, command.Path)
 	}
 	rules.UserID, rules.GroupID = os.Geteuid(), os.Getegid()
+	if rules.Replica == nil { // A replica runs the user's own program.
+		rules.OwnPath, _ = os.Executable() // Without it, a sandbox executes OwnProgramPath.
+		rules.InheritedFiles = listInheritedFiles()
+	}
 	encodedPolicy, err := json.Marshal(rules)
 	command.Args = append([]string{initProgramName, string(encodedPolicy), command.Path}, arguments...)
 	command.Path, command.Err = OwnProgramPath, err

@@ -53,6 +53,18 @@ func runFixture(action, argument string) error {
 		time.Sleep(duration)
 		_ = memory
 		return err
+	case "hide-memory":
+		file, err := unix.MemfdCreate("hidden", 0)
+		err = errors.Join(err, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0), unix.Fallocate(file, 0, 0, 300<<20))
+		duration, _ := time.ParseDuration(argument)
+		time.Sleep(duration)
+		return err
+	case "change-mode":
+		info, err := os.Stat(argument)
+		if err != nil {
+			return err
+		}
+		return os.Chmod(argument, info.Mode())
 	case "read-keyring":
 		_, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, true)
 		return err
@@ -195,8 +207,10 @@ func TestLimitsAbortTheCommand(t *testing.T) {
 		t.Errorf("below the memory limit: exit status %d: %s", status, output)
 	}
 	for script, expected := range map[string]string{
-		allocate + "1m & " + allocate + "1m":         "memory limit of 256 MiB",
-		"head -c 9000000 /dev/zero > file; sleep 60": "limit of 8 MiB",
+		allocate + "1m & " + allocate + "1m":                            "memory limit of 256 MiB",
+		"exec 3>file; rm file; head -c 9000000 /dev/zero >&3; sleep 60": "limit of 8 MiB",
+		executable + " fixture hide-memory 1m":                          "memory limit of 256 MiB",
+		"head -c 9000000 /dev/zero > file; sleep 60":                    "limit of 8 MiB",
 	} {
 		output, status := runCommand(t, t.TempDir(), []string{executable}, "/bin/sh", "-c", script)
 		if status != ExitAborted || !strings.Contains(output, expected) {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,6 +26,21 @@ const (
 func denySystemCalls(numbers ...uint32) error {
 	const deny = unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)
 	return FilterSystemCalls(numbers, x32SystemCallBit-1, deny, deny)
+}
+
+// keepProcessesDumpable makes PR_SET_DUMPABLE succeed without an effect. It would hide a process's descriptors from
+// measureUnnamedFiles.
+func keepProcessesDumpable() error {
+	const load, jumpIfEqual, firstArgumentOffset = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, 16
+	lowWordOffset := uint32(firstArgumentOffset)
+	if cpu.IsBigEndian {
+		lowWordOffset += 4
+	}
+	return InstallFilter([]unix.SockFilter{
+		{Code: load, K: numberOffset}, {Code: jumpIfEqual, K: unix.SYS_PRCTL, Jf: 3},
+		{Code: load, K: lowWordOffset}, {Code: jumpIfEqual, K: unix.PR_SET_DUMPABLE, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO}, {Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	})
 }
 
 // FilterSystemCalls applies the seccomp action to the calls in numbers and to those above lastNumber, and foreignAction

@@ -2,9 +2,6 @@ package delta
 
 import (
 	"encoding/binary"
-	"errors"
-	"io"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -14,6 +11,7 @@ const (
 	MaximumPatchedBytes = 128 << 20
 	// maximumMatchBytes keeps a match in the processor's cache while it is corrected, hashed and written.
 	maximumMatchBytes = 128 << 10
+	streamWindowBytes = 256 << 10
 )
 
 // patch is encoded as its streams, each compressed by itself and preceded by its length. Numbers are varints.
@@ -32,49 +30,16 @@ func (p *patch) listStreams() []*stream {
 	return []*stream{&p.commands, &p.literals, &p.moves, &p.gaps, &p.slots, &p.differences}
 }
 
-// stream is a queue of bytes. Reading past its end returns zero and sets isOverrun.
-type stream struct {
-	data      []byte
-	isOverrun bool
-}
+// stream is the uncompressed content of one part of a patch.
+type stream struct{ data []byte }
 
 func (s *stream) writeLength(length int) { s.data = binary.AppendUvarint(s.data, uint64(length)) }
 
 func (s *stream) writeSigned(value int32) { s.data = binary.AppendVarint(s.data, int64(value)) }
 
-func (s *stream) readLength() int {
-	length, byteCount := binary.Uvarint(s.data)
-	if byteCount <= 0 || length > MaximumPatchedBytes {
-		s.isOverrun = true
-		return 0
-	}
-	s.data = s.data[byteCount:]
-	return int(length)
-}
-
-func (s *stream) readSigned() int32 {
-	value, byteCount := binary.Varint(s.data)
-	s.data, s.isOverrun = s.data[max(byteCount, 0):], s.isOverrun || byteCount <= 0
-	return int32(value)
-}
-
-func (s *stream) readBytes(count int) (data []byte) {
-	if count > len(s.data) {
-		s.isOverrun = true
-		return nil
-	}
-	data, s.data = s.data[:count], s.data[count:]
-	return data
-}
-
 // The options are constant and valid.
-var (
-	streamEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true))
-	getStreamDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaximumPatchedBytes))
-	})
-)
+var streamEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(streamWindowBytes), zstd.WithEncoderCRC(false),
+	zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true))
 
 // AppendPatch appends the patch that turns the base into content, which has at most MaximumPatchedBytes.
 func (b *Base) AppendPatch(encoded, content []byte) []byte {
@@ -138,71 +103,4 @@ func (p *patch) writeCorrections(prediction, actual []byte, differences *[256]ui
 		}
 		p.slots.data = append(p.slots.data, slot)
 	}
-}
-
-func (p *patch) applyCorrections(prediction []byte, differences *[256]uint32) {
-	for offset := 0; offset < len(prediction); offset += wordBytes {
-		if offset += p.gaps.readLength(); offset >= len(prediction) {
-			return
-		}
-		slot := p.slots.readBytes(1)
-		if slot == nil {
-			return
-		}
-		difference := differences[slot[0]]
-		if slot[0] == 0 {
-			difference = uint32(p.differences.readSigned())
-			differences[getDifferenceSlot(difference)] = difference
-		}
-		var word [wordBytes]byte
-		binary.LittleEndian.PutUint32(word[:], readPaddedWord(prediction[offset:])+difference)
-		copy(prediction[offset:], word[:])
-	}
-}
-
-func decodePatch(encoded []byte) (p *patch, err error) {
-	decoder, err := getStreamDecoder()
-	if err != nil {
-		return nil, err
-	}
-	p, input := &patch{}, stream{data: encoded}
-	for _, current := range p.listStreams() {
-		if current.data, err = decoder.DecodeAll(input.readBytes(input.readLength()), nil); err != nil || input.isOverrun {
-			return nil, errors.Join(ErrInvalid, err)
-		}
-	}
-	return p, nil
-}
-
-// ApplyPatch writes the content that the result of AppendPatch describes. The caller must verify that content.
-func (b *Base) ApplyPatch(content io.Writer, encoded []byte) error {
-	p, err := decodePatch(encoded)
-	if err != nil {
-		return err
-	}
-	moves := make([]uint32, b.countRegions())
-	for region := range moves {
-		moves[region] = moves[max(region-1, 0)] + uint32(p.moves.readSigned())
-	}
-	var m match
-	var differences [256]uint32
-	output := make([]byte, 0, 2*maximumMatchBytes)
-	for len(p.commands.data) > 0 {
-		literal := p.literals.readBytes(p.commands.readLength())
-		m.start = m.end + len(literal)
-		m.end = m.start + p.commands.readLength()
-		m.shift += int(p.commands.readSigned())
-		if p.commands.isOverrun || p.literals.isOverrun || m.end > MaximumPatchedBytes || m.start+m.shift < 0 || m.end+m.shift > len(b.content) {
-			return ErrInvalid
-		}
-		output = b.appendPrediction(append(output, literal...), m, moves)
-		p.applyCorrections(output[len(output)-(m.end-m.start):], &differences)
-		if len(output) >= maximumMatchBytes || len(p.commands.data) == 0 {
-			if _, err := content.Write(output); err != nil {
-				return err
-			}
-			output = output[:0]
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 #!/bin/sh
 # Bug: A trace of 162 bytes stops one worker after another, because the worker decodes it outside the sandbox
 # requires: python3
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 WORK_DIRECTORY=$(mktemp -d) || exit 2

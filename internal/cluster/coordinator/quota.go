@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+)
+
+const (
+	// DefaultLedgerBytes keeps a snapshot within one envelope.
+	DefaultLedgerBytes = 1 << 30
+	// developerShareDivisor divides Config.LedgerBytes into the limit of one developer.
+	developerShareDivisor = 6
+	// measurementLifetime is how long a refusal may rest on one measurement, although retention has freed space.
+	measurementLifetime = 5 * time.Second
+	quotaRetryDelay     = time.Hour
+)
+
+// ledgerQuota bounds the bytes of the ledger, which every coordinator has in memory. A measurement encodes the whole ledger,
+// so the leader makes one only when the growth since the last could exceed a limit.
+type ledgerQuota struct {
+	// growthBytes bounds what all applied and admitted commands have added since sizes was measured.
+	growthBytes atomic.Int64
+
+	mutex      sync.Mutex
+	sizes      map[string]int64
+	totalBytes int64
+	measuredAt time.Time
+}
+
+// reserveBytes returns nil if byteCount more keep developer and the cluster within the given percentage of their limits.
+func (s *Server) reserveBytes(developer string, byteCount, percentage int64) error {
+	quota, totalLimit := &s.machine.quota, s.config.LedgerBytes/100*percentage
+	developerLimit := totalLimit / developerShareDivisor
+	quota.mutex.Lock()
+	defer quota.mutex.Unlock()
+	getExcess := func(addedBytes int64) error {
+		const format = "the jobs of %s would have %d MiB in the ledger, limit is %d MiB; they keep that space until the end of their retention"
+		if size := quota.sizes[developer] + addedBytes; size > developerLimit {
+			return fmt.Errorf(format, fmt.Sprintf("developer %q", developer), size>>20, developerLimit>>20)
+		} else if size := quota.totalBytes + addedBytes; size > totalLimit {
+			return fmt.Errorf(format, "all developers", size>>20, totalLimit>>20)
+		}
+		return nil
+	}
+	// The growth is that of all developers, so only a recent measurement can refuse one. Between two, a little may pass the limit.
+	if growthBytes := quota.growthBytes.Load(); getExcess(growthBytes+byteCount) != nil &&
+		(growthBytes > developerLimit/16 || time.Since(quota.measuredAt) > measurementLifetime) {
+		quota.sizes, quota.totalBytes = readLedger(s.machine, (*ledger.Ledger).CaptureSizes)(), 0
+		for _, size := range quota.sizes {
+			quota.totalBytes += size
+		}
+		quota.growthBytes.Add(-growthBytes)
+		quota.measuredAt = time.Now()
+	}
+	err := getExcess(byteCount)
+	if err == nil {
+		quota.growthBytes.Add(byteCount)
+	}
+	return err
+}
+
+// admitSubmission returns the refusal of the new jobs of request, if any, or an error if even its entries do not fit. New jobs
+// leave a quarter of each limit to the results of the accepted ones.
+func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (refusal *api.Error, _ error) {
+	requestBytes := int64(len(codec.MustMarshal(request)))
+	copiedBytes := readLedger(s.machine, func(state *ledger.Ledger) int64 { return state.EstimateCopiedBytes(developer, request, s.build) })
+	err := s.reserveBytes(developer, requestBytes+copiedBytes, 75)
+	if err == nil {
+		return nil, nil
+	}
+	refusal = &api.Error{Code: api.Refused, Message: err.Error(), RetryAfter: quotaRetryDelay}
+	if s.reserveBytes(developer, requestBytes+int64(len(request.Submissions)*len(refusal.Message)), 100) != nil {
+		return nil, refusal
+	}
+	return refusal, nil
+}
+
+// admitResult returns an error that counts as a failure of the unit, so that its job becomes incomplete and can be resumed.
+func (s *Server) admitResult(developer string, request api.CompleteRequest) error {
+	if err := s.reserveBytes(developer, int64(len(codec.MustMarshal(request))), 100); err != nil {
+		return api.NewError(api.Invalid, "%v", err)
+	}
+	return nil
+}
