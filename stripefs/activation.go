@@ -10,6 +10,7 @@ import (
 //
 //  1. It asks all servers for their boot verifiers.
 //  2. It copies the backup of an inactive metadata server to that server, and the other server's rows as their new backup.
+//     A server with saved tables loads those instead. If neither has any tables, metadata0 first gets empty ones.
 //  3. It announces the storage servers' verifiers to both metadata servers. They mark the unsynced writes under earlier
 //     ones as lost, and return the unsynced trims.
 //  4. It activates the servers. A storage server first repeats its trims.
@@ -19,23 +20,39 @@ import (
 type bootStatus struct {
 	Record               bootRecord
 	IsRestored, IsActive bool
+	Incarnation          uint64
+}
+
+func (s *restartableServer) getStatus() *bootStatus {
+	return &bootStatus{s.record, s.backup != nil || s.saved != nil, s.isActive, s.incarnation}
 }
 
 func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, reply *responseEnvelope) error {
+	if envelope.Command == exportBackupCommand || envelope.Command == announceBootsCommand {
+		if err := s.loadSavedTables(); err != nil {
+			return err
+		}
+		reply.Incarnation = s.incarnation
+	}
 	switch isCurrent := s.hasBoot && envelope.Boot == s.record.Boot; {
 	case envelope.Command == getStatusCommand:
 		err := s.reserveBoot()
-		reply.BootStatus = &bootStatus{s.record, s.backup != nil, s.isActive}
+		reply.BootStatus, reply.KnownProgress = s.getStatus(), s.listKnownProgress()
 		return err
 	case envelope.Command == flushCommand && isCurrent:
 		return s.flushChunks()
 	case envelope.Command == flushCommand:
 		return newRecoveryError(s.index)
 	case envelope.Command == activateCommand && isCurrent:
+		s.incarnation = max(s.incarnation, envelope.Incarnation)
 		return s.activateServer(envelope.Accesses)
-	case envelope.Command == restoreBackupCommand && isCurrent && s.backup == nil && len(envelope.Changes) == 2:
+	case envelope.Command == restoreBackupCommand && isCurrent && s.acceptsSnapshots(envelope.Changes):
+		s.incarnation = envelope.Incarnation
 		return s.restoreBackup(envelope.Changes[0], envelope.Changes[1])
 	case envelope.Command == activateCommand, envelope.Command == restoreBackupCommand:
+	case s.backup == nil && envelope.Command == exportBackupCommand:
+		s.minimumBackupBoot = max(s.minimumBackupBoot, envelope.Boot)
+		reply.Status, reply.BootStatus = inactiveStatus, s.getStatus()
 	case s.backup == nil:
 		reply.Status = inactiveStatus
 	case envelope.Command == exportBackupCommand:
@@ -52,6 +69,11 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 		return syscall.EPROTO
 	}
 	return nil
+}
+
+// acceptsSnapshots is false on metadata1 for an export from before a boot in which metadata0 may have got empty tables.
+func (s *restartableServer) acceptsSnapshots(snapshots []changeBatch) bool {
+	return s.backup == nil && s.saved == nil && len(snapshots) == 2 && (s.index == 0 || snapshots[1].Last.Boot >= s.minimumBackupBoot)
 }
 
 func (s *restartableServer) restoreBackup(own, other changeBatch) error {
@@ -72,8 +94,10 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 		return nil
 	}
 	s.isActivating = true
-	if !s.record.NeedsRepair {
-		err = s.setNeedsRepair(true)
+	s.record.ActiveBoot = s.record.Boot
+	err = s.setNeedsRepair(true)
+	if s.isMetadataServer() && err == nil {
+		s.recordProgress(s.index, s.record.getProgress())
 	}
 	for _, trim := range trims {
 		if trim.Server == s.index && err == nil {
@@ -87,32 +111,29 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 
 // activateServers is the client's side of the protocol.
 func (c *connection) activateServers() error {
-	replies, err := c.sendEnvelopes(addressEnvelopes(ServerCount, requestEnvelope{Command: getStatusCommand}))
-	if err != nil {
-		return err
-	}
-	statuses := make([]bootStatus, ServerCount)
-	var activations []requestEnvelope
-	for server, reply := range replies {
-		if statuses[server] = *reply.BootStatus; !statuses[server].IsActive {
-			activations = append(activations, requestEnvelope{server: server, Command: activateCommand, Boot: statuses[server].Record.Boot})
-		}
-	}
+	statuses, err := c.getStatuses()
 	for server := 0; server < MetadataServerCount && err == nil; server++ {
 		err = c.restoreMetadataServer(server, statuses)
 	}
-	if len(activations) == 0 || err != nil {
+	if err != nil || len(listActivations(statuses, statuses[0].Incarnation, nil)) == 0 {
 		return err
 	}
-	announcement := requestEnvelope{Command: announceBootsCommand, Statuses: statuses}
-	if replies, err = c.callServers(addressEnvelopes(MetadataServerCount, announcement)); err != nil {
-		return err
+	replies, err := c.callServers(addressEnvelopes(MetadataServerCount, requestEnvelope{Command: announceBootsCommand, Statuses: statuses}))
+	if err == nil {
+		_, err = c.sendEnvelopes(listActivations(statuses, replies[0].Incarnation, slices.Concat(replies[0].Trims, replies[1].Trims)))
 	}
-	for index := range activations {
-		activations[index].Accesses = slices.Concat(replies[0].Trims, replies[1].Trims)
-	}
-	_, err = c.sendEnvelopes(activations)
 	return err
+}
+
+// listActivations returns an envelope for each server that is not active in incarnation.
+func listActivations(statuses []bootStatus, incarnation uint64, trims []chunkAccess) (activations []requestEnvelope) {
+	for server, status := range statuses {
+		if !status.IsActive || status.Incarnation < incarnation {
+			activation := requestEnvelope{server: server, Command: activateCommand, Boot: status.Record.Boot, Incarnation: incarnation, Accesses: trims}
+			activations = append(activations, activation)
+		}
+	}
+	return activations
 }
 
 // addressEnvelopes returns a copy of envelope for each of the first serverCount servers.
@@ -133,14 +154,19 @@ func (c *connection) restoreMetadataServer(server int, statuses []bootStatus) er
 	if err != nil {
 		return err
 	}
-	snapshots := replies[0].Changes
+	restore := requestEnvelope{server: server, Command: restoreBackupCommand, Boot: boot, Incarnation: replies[0].Incarnation, Changes: replies[0].Changes}
 	if replies[0].Status == inactiveStatus {
-		if err := c.prepareStartWithoutBackup(statuses); err != nil {
+		if server != 0 { // metadata0 has restarted. The announcement finds it inactive, and begins again.
+			return nil
+		}
+		current := slices.Clone(statuses)
+		current[other] = *replies[0].BootStatus
+		if err := c.prepareStartWithoutBackup(current); err != nil {
 			return err
 		}
-		snapshots = []changeBatch{{Last: stamp{Boot: boot}}, {}}
+		restore.Incarnation, restore.Changes = boot, []changeBatch{{Last: stamp{Boot: boot}}, {}}
 	}
-	_, err = c.sendEnvelopes([]requestEnvelope{{server: server, Command: restoreBackupCommand, Boot: boot, Changes: snapshots}})
+	_, err = c.sendEnvelopes([]requestEnvelope{restore})
 	return err
 }
 

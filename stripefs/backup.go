@@ -18,6 +18,10 @@ type replicatedState struct {
 	log changeLog
 	// backup holds the rows of the other metadata server. It is nil until this one has been restored.
 	backup *rowStore
+	// saved is nil unless the server has yet to load the tables from its last stop.
+	saved *savedTables
+	// minimumBackupBoot is the other server's last boot verifier for which this one had no backup to export.
+	minimumBackupBoot uint64
 
 	// attempts holds the last attemptID.Sequence of each client, and responses those to its steps.
 	attempts    table[struct{}, string, uint64]
@@ -31,12 +35,15 @@ type replicatedState struct {
 	// storageBoots is keyed by the server, and the chunk accesses of each file by their index in the log.
 	storageBoots                table[struct{}, int, bootRecord]
 	unsyncedChanges, lostWrites table[ID, uint64, chunkAccess]
+	// repairCounts holds the number of changes to each file that have replaced a lost write.
+	repairCounts table[struct{}, ID, uint64]
+	progress     table[struct{}, int, progress]
 }
 
 func (s *replicatedState) createTables(hasBackup bool) {
 	s.log.tables = []rowTable{
 		&s.attempts, &s.responses, &s.lockHolders, &s.fenceCounts, &s.leases, &s.images, &s.objects, &s.garbage,
-		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites,
+		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress,
 	}
 	for index := 0; hasBackup && index < len(s.log.tables); index++ {
 		s.log.tables[index].setLog(&s.log, byte(index))
@@ -212,8 +219,19 @@ func (t *table[G, K, V]) deleteGroup(group G) {
 	}
 }
 
+func (t *table[G, K, V]) encodeKey(group G, key K) []byte {
+	return append([]byte{t.index}, encodeValue(&tableKey[G, K]{Group: group, Key: key})...)
+}
+
+// readValue returns a value of this table among the rows of either metadata server.
+func (t *table[G, K, V]) readValue(rows *rowStore, group G, key K) (value V, exists bool) {
+	encoded, exists := rows.values[string(t.encodeKey(group, key))]
+	exists = exists && wire.Decode(encoded, &value) == nil
+	return value, exists
+}
+
 func (t *table[G, K, V]) logChange(group G, key K, value []byte) {
-	change := row{Key: append([]byte{t.index}, encodeValue(&tableKey[G, K]{Group: group, Key: key})...), Value: value}
+	change := row{Key: t.encodeKey(group, key), Value: value}
 	if !slices.Equal(t.log.values[string(change.Key)], value) {
 		t.log.applyChange(change)
 		t.log.unacknowledged = append(t.log.unacknowledged, change)

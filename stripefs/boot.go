@@ -22,12 +22,18 @@ type bootRecord struct {
 	Durable stamp `json:"durable"`
 	// NeedsRepair is set from the activation to a clean stop or Recover.
 	NeedsRepair bool `json:"needs_repair"`
+	// ActiveBoot is the Boot of the last activation.
+	ActiveBoot uint64 `json:"active_boot"`
+	// TablesVersion is that of tablesPath, from a clean stop of a metadata server to the next use of its tables. Otherwise it is 0.
+	TablesVersion int `json:"tables_version,omitempty"`
 }
 
 type bootState struct {
 	record bootRecord
 	// hasBoot is whether record.Boot is that of the current start. isActive is whether the server executes requests.
 	hasBoot, isActivating, isActive bool
+	// incarnation is 0 until the server has been restored or activated. See saved_tables.go.
+	incarnation uint64
 	// changeCount is the stamp.Index of a storage server's last write or trim.
 	changeCount uint64
 	// failedSyncCount is that of a storage server. A write or a trim can sync too.
@@ -83,13 +89,15 @@ func (s *restartableServer) storeRecord(record bootRecord) error {
 }
 
 func (s *restartableServer) setNeedsRepair(needsRepair bool) error {
-	return s.storeRecord(bootRecord{s.record.Boot, s.record.Durable, needsRepair})
+	record := s.record
+	record.NeedsRepair, record.TablesVersion = needsRepair, 0
+	return s.storeRecord(record)
 }
 
 // reserveBoot durably advances the boot verifier, once per start.
 func (s *restartableServer) reserveBoot() (err error) {
 	if !s.hasBoot {
-		err = s.storeRecord(bootRecord{s.record.Boot + 1, s.record.Durable, s.record.NeedsRepair})
+		err = s.storeRecord(bootRecord{s.record.Boot + 1, s.record.Durable, s.record.NeedsRepair, s.record.ActiveBoot, s.record.TablesVersion})
 		s.hasBoot = err == nil
 	}
 	return err
@@ -150,19 +158,23 @@ func (s *restartableServer) flushChunks() error {
 		s.discardBoot()
 		return err
 	}
-	return s.storeRecord(bootRecord{s.record.Boot, durable, true})
+	record := s.record
+	record.Durable, record.NeedsRepair = durable, true
+	return s.storeRecord(record)
 }
 
-// stopCleanly lets the whole cluster start again without Recover, unless only memory records an unfinished call or a loss.
+// stopCleanly lets the whole cluster start again without Recover, and its clients continue.
 func (s *restartableServer) stopCleanly() error {
-	if !s.isActive {
+	if !s.isActive && s.backup == nil {
 		return nil
 	}
-	if err := s.flushChunks(); err != nil {
+	if err := runSteps(s.flushChunks, s.disk.Syncfs); err != nil {
 		return err
 	}
-	if err := s.disk.Syncfs(); err != nil {
+	// Without the tables, only Recover can finish a call, or make a loss part of a crash.
+	err := s.setNeedsRepair(len(s.lockHolders.groups)+len(s.leases.groups)+len(s.lostWrites.groups) > 0)
+	if err != nil || !s.isMetadataServer() {
 		return err
 	}
-	return s.setNeedsRepair(len(s.lockHolders.groups)+len(s.leases.groups)+len(s.lostWrites.groups) > 0)
+	return s.saveTables()
 }

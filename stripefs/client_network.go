@@ -1,6 +1,7 @@
 package stripefs
 
 import (
+	"bytes"
 	"slices"
 	"syscall"
 
@@ -17,6 +18,8 @@ type clientNetwork struct {
 	fence fence
 	attemptState
 	write *announcedWrite
+	// writers is requestEnvelope.Writers.
+	writers []string
 	// file and accesses become those of the next requestEnvelope to a metadata server.
 	file     ID
 	accesses []chunkAccess
@@ -71,6 +74,9 @@ func (n *clientNetwork) newEnvelope(current wire.Request) requestEnvelope {
 	if in.Operation == opTrimChunk && n.trimBoots != nil {
 		envelope.Boot = n.trimBoots[current.Server]
 	}
+	if in.Operation == opWriteChunk || in.Operation == opTrimChunk {
+		envelope.Writers = n.writers
+	}
 	if current.Server < MetadataServerCount {
 		envelope.Write, envelope.Accesses = n.write, n.accesses
 		n.file, n.accesses = in.ID, nil
@@ -82,24 +88,27 @@ func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 	if in.Operation == opWriteIntent || in.Operation == opRemoveDirectory || in.Operation == opBeginTruncate {
 		n.mustComplete, n.trimBoots = n.mustComplete || decodeMessage[response](reply.message).Errno == 0, reply.Boots
 	}
+	if in.Operation == opBeginTruncate {
+		n.writers = reply.Writers
+	}
 	if access := reply.Access; access != nil && !n.isPeer {
 		access.JobBoot = n.jobBoots[access.Server]
 		n.accesses = append(n.accesses, *access)
 	}
 }
 
-// exchangeJobBoots is a barrier after which a rank that has made no request yet counts as old as the others.
-func (s *Session) exchangeJobBoots() ([][]byte, error) {
-	network, own := s.client.network.(*clientNetwork), []byte(nil)
-	if network.jobBoots != nil {
-		own = encodeValue(network.jobBoots)
+// gatherWithJobBoots is record.Rank.AllGather, after which a rank that has made no request yet counts as old as the others.
+func (s *Session) gatherWithJobBoots(name string, value []byte) ([][]byte, error) {
+	network := s.client.network.(*clientNetwork)
+	if network.jobBoots != nil || bytes.HasPrefix(value, []byte(envelopePrefix)) {
+		value = encodeEnvelope(network.jobBoots, value)
 	}
-	values, err := s.rank.AllGather("barrier", own)
-	for _, value := range values {
-		if len(value) == 0 {
-			continue
-		}
-		if boots := new(bootVerifiers); wire.Decode(value, boots) == nil {
+	gathered, err := s.rank.AllGather(name, value)
+	values := slices.Clone(gathered) // The ranks of one process share gathered.
+	for rank, message := range gathered {
+		var boots *bootVerifiers
+		if inner, isEnvelope := decodeEnvelope(message, &boots); isEnvelope {
+			values[rank] = inner
 			network.lowerJobBoots(boots)
 		}
 	}

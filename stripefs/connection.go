@@ -23,6 +23,7 @@ type connection struct {
 	// clientCount is the number of client IDs that have been derived from the handshakeReply's.
 	clientCount  int
 	acknowledged [MetadataServerCount]stamp
+	lastReplies  [ServerCount]stamp
 }
 
 // performHandshake sends the client's first requests. Plain servers execute them, and the others return a handshakeReply.
@@ -38,6 +39,7 @@ func (c *connection) performHandshake(requests []wire.Request) ([][]byte, error)
 		isAfterHandshake := attempt == 0 && isMember && member.clusterID != ""
 		if c.isPlain = !isEnvelope; c.handshakeReply.Status != inactiveStatus && !isAfterHandshake {
 			c.lowerJobBoots(c.handshakeReply.Boots)
+			c.lastReplies[requests[0].Server] = c.handshakeReply.Stamp
 			return responses, nil
 		}
 		c.handshakeReply = responseEnvelope{}
@@ -88,6 +90,12 @@ func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseE
 		if envelope.server < MetadataServerCount {
 			envelope.Acknowledged = c.acknowledged[envelope.server]
 		}
+		if envelope.LastReply != lastPossibleReply {
+			envelope.LastReply = c.lastReplies[envelope.server]
+		}
+		if envelope.Command < getStatusCommand && c.jobBoots != nil {
+			envelope.Incarnation = c.jobBoots[incarnationIndex]
+		}
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
 	}
 	responses, err := c.resendUntilResponse(requests)
@@ -96,6 +104,7 @@ func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseE
 		if replies[index].message, isEnvelope = decodeEnvelope(responses[index], &replies[index]); !isEnvelope {
 			err = fmt.Errorf("response of %s: %w", GetServerName(envelopes[index].server), syscall.EPROTO)
 		}
+		c.lastReplies[envelopes[index].server] = replies[index].Stamp
 	}
 	return replies, err
 }
@@ -127,7 +136,7 @@ func (c *connection) callServers(envelopes []requestEnvelope) ([]responseEnvelop
 
 // settleReply resends envelope until reply is final.
 func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope) error {
-	for attempt, errorCount := 0, 0; attempt < maximumAttempts; attempt++ {
+	for attempt, errorCount, lateCount := 0, 0, 0; attempt < maximumAttempts; attempt++ {
 		isBackedUp, err := c.updateBackup(envelope.server, reply.Unacknowledged)
 		switch {
 		case err != nil || !isBackedUp:
@@ -140,6 +149,10 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 				c.Sleep(maximumBackoff)
 			}
 			err = c.activateServers()
+		case reply.Status == lateStatus:
+			if lateCount++; lateCount == maximumLateCount {
+				envelope.LastReply = lastPossibleReply
+			}
 		case reply.Status != resendStatus:
 			return nil
 		}

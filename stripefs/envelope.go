@@ -22,7 +22,7 @@ func (s stamp) isAfter(other stamp) bool {
 	return cmp.Or(cmp.Compare(s.Boot, other.Boot), cmp.Compare(s.Index, other.Index)) > 0
 }
 
-// bootVerifiers holds one stamp.Boot for each server.
+// bootVerifiers holds one stamp.Boot for each storage server, and the incarnation at incarnationIndex.
 type bootVerifiers [ServerCount]uint64
 
 // command selects the handler of an envelope.
@@ -46,17 +46,25 @@ const (
 type requestEnvelope struct {
 	_       struct{} `cbor:",toarray"`
 	Command command
+	// Incarnation is that of the client's job, or the one for which a server is restored or activated.
+	Incarnation uint64
 	// Attempt and Step identify the request, so that a server executes it once.
 	Attempt *callAttempt
 	Step    int
 	// MustComplete is whether the attempt has made a change that only its remaining steps make consistent.
 	MustComplete bool
+	// IsFromHelper is whether the sender does not own the attempt.
+	IsFromHelper bool
 	Write        *announcedWrite
 	// Accesses are the client's requests to storage servers since its last one to a metadata server, which was on File.
 	File     ID
 	Accesses []chunkAccess
 	// Boot, unless 0, is the only boot verifier under which the server may execute the request.
 	Boot uint64
+	// LastReply is the last responseEnvelope.Stamp that the client has from the server.
+	LastReply stamp
+	// Writers are the responseEnvelope.Writers of the write or truncate that this request to a storage server belongs to.
+	Writers []string
 	// Acknowledged is the last change of the server that this client has stored in its backup.
 	Acknowledged stamp
 	Changes      []changeBatch
@@ -82,25 +90,34 @@ const (
 	// leaseHeldStatus and leaseExpiredStatus answer an opExtendSize whose hole overlaps an earlier write.
 	leaseHeldStatus
 	leaseExpiredStatus
+	// lateStatus asks for the same request with a later LastReply.
+	lateStatus
 )
 
 type responseEnvelope struct {
 	_      struct{} `cbor:",toarray"`
 	Status replyStatus
+	Stamp  stamp
 	// Errno and Description are the error of the envelope's handler. Those of the request's are in its response.
 	Errno       uint32
 	Description string
 	ClientID    string
 	FenceCount  uint64
 	Access      *chunkAccess
+	// IsAborted is whether a helper has made the step return EAGAIN.
+	IsAborted bool
 	// Holders have locks on an object of a request that has returned EAGAIN.
 	Holders []callAttempt
+	// Writers are the clients whose unfinished writes overlap an announced write, or the file of a truncate.
+	Writers []string
 	// Boots is what a metadata server knows of the storage servers, in the reply to a handshake and at the start of a truncate.
 	Boots *bootVerifiers
 	// Unacknowledged must reach the server's backup before the client may use the response.
 	Unacknowledged *changeBatch
 	Changes        []changeBatch
 	BootStatus     *bootStatus
+	KnownProgress  []map[int]progress
+	Incarnation    uint64
 	Trims          []chunkAccess
 
 	message []byte

@@ -107,15 +107,7 @@ func requireDurableTree(t *testing.T, cluster *faultyCluster, expected, fault st
 	cluster.disableFaults()
 	visible := describeTree(t, stripefs.NewClient(cluster), "/")
 	requireNoError(t, stripefs.NewClient(cluster).SyncAll())
-	disks := make([]disk.Disk, stripefs.ServerCount)
-	for server := range disks {
-		cluster.restartServer(server, true)
-		disks[server] = cluster.disks[server]
-	}
-	requireNoError(t, stripefs.Recover(disks))
-	for server := range disks {
-		cluster.restartServer(server, false)
-	}
+	cluster.recoverDisks()
 	if durable := describeTree(t, stripefs.NewClient(cluster), "/"); visible != expected || durable != expected {
 		t.Fatalf("%s: the tree is %q, and %q after recovery, expected %q", fault, visible, durable, expected)
 	}

@@ -84,6 +84,7 @@ type faultyCluster struct {
 	model    string
 	disks    [stripefs.ServerCount]*journaledDisk
 	handlers [stripefs.ServerCount]wire.Handler
+	stops    [stripefs.ServerCount]func() error
 	// interceptMessage runs before each request to server and before each response. It reports whether the message is lost.
 	interceptMessage func(server int) bool
 	// getDiskError returns the result of the next change or sync.
@@ -91,13 +92,18 @@ type faultyCluster struct {
 }
 
 func startFaultyCluster(t *testing.T, model string) *faultyCluster {
+	c := startInactiveCluster(t, model)
+	requireNoError(t, stripefs.NewClient(c).SyncAll())
+	return c
+}
+
+func startInactiveCluster(t *testing.T, model string) *faultyCluster {
 	c := &faultyCluster{t: t, model: model}
 	c.disableFaults()
 	for server := range c.disks {
 		c.disks[server] = new(journaledDisk)
 		c.restartServer(server, false)
 	}
-	requireNoError(t, stripefs.NewClient(c).SyncAll())
 	return c
 }
 
@@ -115,9 +121,48 @@ func (c *faultyCluster) restartServer(server int, losesPower bool) {
 		requireNoError(c.t, change(empty[0]))
 	}
 	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount}
-	handler, _, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
+	handler, stop, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
 	requireNoError(c.t, err)
-	c.handlers[server] = handler
+	c.handlers[server], c.stops[server] = handler, stop
+}
+
+// restartCleanly stops all the given servers, and then starts them on what they have synced.
+func (c *faultyCluster) restartCleanly(servers ...int) {
+	for _, server := range servers {
+		requireNoError(c.t, c.stops[server]())
+	}
+	for _, server := range servers {
+		c.restartServer(server, true)
+	}
+}
+
+func (c *faultyCluster) recoverDisks() {
+	disks := make([]disk.Disk, stripefs.ServerCount)
+	for server := range disks {
+		c.restartServer(server, true)
+		disks[server] = c.disks[server]
+	}
+	requireNoError(c.t, stripefs.Recover(disks))
+	for server := range disks {
+		c.restartServer(server, false)
+	}
+}
+
+// interceptedClient passes each exchange of one client through intercept.
+type interceptedClient struct {
+	*faultyCluster
+	intercept func(requests []wire.Request) error
+}
+
+func (c interceptedClient) Exchange(requests []wire.Request) ([][]byte, error) {
+	if err := c.intercept(requests); err != nil {
+		return nil, err
+	}
+	return c.faultyCluster.Exchange(requests)
+}
+
+func (c *faultyCluster) newInterceptedClient(intercept func(requests []wire.Request) error) *stripefs.Client {
+	return stripefs.NewClient(interceptedClient{c, intercept})
 }
 
 func (c *faultyCluster) Exchange(requests []wire.Request) (responses [][]byte, err error) {

@@ -7,13 +7,19 @@ import (
 	"time"
 )
 
-// A client can pause or die while it holds a lock. A client that waits for that lock then completes the holder's
+// A client can pause or die while it holds a lock. A client that waits for that lock then ends the holder's
 // attempt, as in a lock-free algorithm:
 //
 //   - The requests of an attempt are a function of its lockingCall and of the earlier responses.
 //   - Each restartable server executes each step of an attempt once, and answers repetitions from a reply cache.
 //
-// So any number of clients can run one attempt at any speeds, and all get the same result. No timeout is involved.
+// So any number of clients can run one attempt at any speeds, and all get the same result. No result depends on a timeout.
+//
+// An attempt that has changed nothing is aborted: a step that would take a lock or make the first change returns EAGAIN if a helper
+// sends it first. The call of a dead client would otherwise act on names that it has not locked, at any later time.
+
+// maximumHelpDelay bounds callAttempt.HelpDelay.
+const maximumHelpDelay = time.Minute
 
 type lockingCallKind uint8
 
@@ -59,6 +65,9 @@ type callAttempt struct {
 	// KeepsSize turns a truncate into one to the current size.
 	KeepsSize bool
 	Fence     fence
+	// HelpDelay is how long a client waits for the attempt's locks before it helps. It grows with each abort of the call,
+	// so that helpers cannot abort every attempt of a slow client.
+	HelpDelay time.Duration
 }
 
 // attemptState is the client's side of the protocol.
@@ -73,8 +82,11 @@ type attemptState struct {
 	attemptError error
 	// isHelper is whether attempt belongs to another client.
 	isHelper bool
-	// holders have blocked a request since the last Sleep, and previousHolders before it.
-	holders, previousHolders []callAttempt
+	// holders have blocked a request since the last Sleep. waitDurations has the time slept for each of those before it.
+	holders       []callAttempt
+	waitDurations map[attemptID]time.Duration
+	// helpDelay is the HelpDelay of the next attempt.
+	helpDelay time.Duration
 	// helpError is the result of the next exchange.
 	helpError error
 }
@@ -85,7 +97,7 @@ var errAttemptEnded = errors.New("the attempt has ended")
 func (c *Client) beginLockingCall(call lockingCall) *clientNetwork {
 	network, _ := c.network.(*clientNetwork)
 	if network != nil && !network.isHelper {
-		network.attempt.Call, network.stepCount = call, 0
+		network.attempt.Call, network.stepCount, network.helpDelay = call, 0, 0
 	}
 	return network
 }
@@ -113,10 +125,12 @@ func (n *clientNetwork) sendStep(envelopes []requestEnvelope) ([]responseEnvelop
 	if !n.isHelper && (n.stepCount == 0 || n.attempt.Call.Kind == 0) {
 		n.attempt.ID = attemptID{ClientID: n.getClientID(), Sequence: n.attempt.ID.Sequence + 1}
 		n.attempt.Fence, n.stepCount, n.mustComplete = n.fence, 0, false
+		n.attempt.HelpDelay = n.helpDelay
 	}
 	n.stepCount++
 	for index := range envelopes {
 		envelopes[index].Attempt, envelopes[index].Step, envelopes[index].MustComplete = &n.attempt, n.stepCount, n.mustComplete
+		envelopes[index].IsFromHelper = n.isHelper
 	}
 	replies, err := n.callServers(envelopes)
 	if err == nil && slices.ContainsFunc(replies, func(reply responseEnvelope) bool { return reply.Status == attemptEndedStatus }) {
@@ -128,6 +142,9 @@ func (n *clientNetwork) sendStep(envelopes []requestEnvelope) ([]responseEnvelop
 	}
 	for _, reply := range replies {
 		n.holders = append(n.holders, reply.Holders...)
+		if reply.IsAborted {
+			n.helpDelay = min(4*max(n.helpDelay, initialBackoff), maximumHelpDelay)
+		}
 	}
 	return replies, err
 }
@@ -137,18 +154,20 @@ func (n *clientNetwork) takeHelpError() (err error) {
 	return err
 }
 
-// Sleep separates two attempts. It completes those of other clients that have blocked the last two.
+// Sleep separates two attempts. It ends those of other clients that have blocked the last two, and for at least their HelpDelay.
 func (n *clientNetwork) Sleep(duration time.Duration) {
 	if n.isHelper {
 		n.attemptError = errAttemptEnded
 		return
 	}
+	waitDurations := map[attemptID]time.Duration{}
 	for _, holder := range n.holders {
-		if slices.Contains(n.previousHolders, holder) && n.helpError == nil {
+		waited, hasWaited := n.waitDurations[holder.ID]
+		if waitDurations[holder.ID] = waited + duration; hasWaited && waited >= holder.HelpDelay && n.helpError == nil {
 			n.helpError = n.completeAttempt(holder)
 		}
 	}
-	n.stepCount, n.holders, n.previousHolders = 0, nil, n.holders
+	n.stepCount, n.holders, n.waitDurations = 0, nil, waitDurations
 	n.Network.Sleep(duration)
 }
 

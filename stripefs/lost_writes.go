@@ -99,6 +99,7 @@ func (s *restartableServer) getKnownBoots() *bootVerifiers {
 	for server, record := range s.storageBoots.groups[noGroup] {
 		boots[server] = record.Boot
 	}
+	boots[incarnationIndex] = s.incarnation
 	return boots
 }
 
@@ -115,6 +116,10 @@ func (s *restartableServer) applyAccesses(in *request, accesses []chunkAccess) e
 		case in.Operation == opExtendSize && access.Kind == writeAccess, in.Operation == opEndTruncate && access.Kind == trimAccess:
 			replaced := takeChanges(&s.lostWrites, in.ID, access.overlapsChange)
 			addRemainders(&s.lostWrites, in.ID, replaced, access)
+			if len(replaced) > 0 {
+				s.repairCounts.setValue(noGroup, in.ID, s.repairCounts.groups[noGroup][in.ID]+1)
+			}
+			s.recordProgress(access.Server, progress{ActiveBoot: access.Stamp.Boot, Durable: access.Durable})
 			if access.ReplacesLoss = len(replaced) > 0; access.Stamp != (stamp{}) {
 				addChange(&s.unsyncedChanges, in.ID, access)
 				s.updateStorageBoot(access.Server, bootRecord{Boot: access.Stamp.Boot, Durable: access.Durable})
@@ -129,6 +134,17 @@ func (s *restartableServer) applyAccesses(in *request, accesses []chunkAccess) e
 		}
 	}
 	return nil
+}
+
+// addRepairCount makes a client repeat a read that overlaps the replacement of a lost write, because it may have read
+// the lost bytes first. It reports whether it has changed out.
+func (s *restartableServer) addRepairCount(in *request, out *response) (hasChanged bool) {
+	count := s.repairCounts.groups[noGroup][in.ID]
+	if in.Operation != opGetSize || count == 0 {
+		return false
+	}
+	out.Generation += count
+	return true
 }
 
 func newLostWriteError(server int) error {
@@ -196,6 +212,7 @@ func (s *restartableServer) updateStorageBoot(server int, record bootRecord) {
 func (s *restartableServer) announceBoots(statuses []bootStatus) (trims []chunkAccess) {
 	for server := MetadataServerCount; server < ServerCount; server++ {
 		s.updateStorageBoot(server, statuses[server].Record)
+		s.recordProgress(server, progress{Durable: statuses[server].Record.Durable})
 	}
 	for _, file := range slices.Sorted(maps.Keys(s.unsyncedChanges.groups)) {
 		trims = append(trims, sortValuesByKey(s.unsyncedChanges.groups[file])...)

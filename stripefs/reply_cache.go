@@ -1,6 +1,7 @@
 package stripefs
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 )
@@ -8,10 +9,11 @@ import (
 // The server's side of the protocol that locking_call.go describes. A request outside a locking call is an attempt with one step.
 
 type cachedResponse struct {
-	_       struct{} `cbor:",toarray"`
-	Message []byte
-	Access  *chunkAccess
-	Boots   *bootVerifiers
+	_         struct{} `cbor:",toarray"`
+	Message   []byte
+	Access    *chunkAccess
+	Boots     *bootVerifiers
+	IsAborted bool
 }
 
 // lockHolder is an attempt that holds locks on this server.
@@ -39,11 +41,16 @@ func (s *restartableServer) executeOnce(envelope *requestEnvelope, reply *respon
 	case last > id.Sequence:
 		reply.Status = attemptEndedStatus
 	case last == id.Sequence && isCached:
-		reply.message, reply.Access, reply.Boots = cached.Message, cached.Access, cached.Boots
+		reply.message, reply.Access, reply.Boots, reply.IsAborted = cached.Message, cached.Access, cached.Boots, cached.IsAborted
+	case s.isLate(envelope, in):
+		reply.Status = lateStatus
 	default:
 		if err := s.executeStep(envelope, in, reply); err != nil {
 			return err
 		}
+	}
+	if in.Operation == opBeginTruncate {
+		reply.Writers = s.listWriters(in.ID, 0, MaximumFileSize, id.ClientID)
 	}
 	if len(s.lockHolders.groups) > 0 && decodeMessage[response](reply.message).getError() == syscall.EAGAIN { //nolint:errorlint // It is unwrapped.
 		for _, holder := range sortValuesByKey(s.lockHolders.groups[noGroup]) {
@@ -60,7 +67,13 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	if s.isMetadataServer() {
 		execute = s.executeOnMetadata
 	}
-	if err := execute(envelope, in, reply); reply.Status != executedStatus || err != nil {
+	// The answer to a request that can change a file is final even if it has not, because a copy of it may arrive later.
+	canChange := s.isMetadataServer() && len(listChangedPaths(in)) > 0
+	if reply.IsAborted = isAbortable(envelope, in); reply.IsAborted {
+		reply.message = encodeValue(&response{Errno: uint32(syscall.EAGAIN)})
+	} else if err := execute(envelope, in, reply); canChange && !envelope.MustComplete && isDiskError(err) && !stopsServer(err) {
+		reply.Status, reply.message = executedStatus, encodeValue(&response{Errno: uint32(cmp.Or(getErrno(err), syscall.EIO))})
+	} else if reply.Status != executedStatus || err != nil {
 		return err
 	}
 	out := decodeMessage[response](reply.message)
@@ -68,17 +81,25 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 		return out.getError() // The client or a helper repeats the step.
 	}
 	hasChanged := s.log.last != lastChange || !s.isMetadataServer() && in.Operation != opReadChunk
-	if id := envelope.Attempt.ID; hasChanged || envelope.Attempt.Call.Kind != 0 {
+	if id := envelope.Attempt.ID; hasChanged || canChange || envelope.Attempt.Call.Kind != 0 {
 		if s.attempts.groups[noGroup][id.ClientID] != id.Sequence {
 			s.attempts.setValue(noGroup, id.ClientID, id.Sequence)
 			s.responses.deleteGroup(id.ClientID)
 		}
-		s.responses.setValue(id.ClientID, envelope.Step, cachedResponse{Message: reply.message, Access: reply.Access, Boots: reply.Boots})
+		cached := cachedResponse{Message: reply.message, Access: reply.Access, Boots: reply.Boots, IsAborted: reply.IsAborted}
+		s.responses.setValue(id.ClientID, envelope.Step, cached)
 	}
 	if out.Errno == 0 {
 		s.updateLocks(envelope.Attempt, in, out)
+		s.noteConflicts(append(listChangedPaths(in), envelope.Writers...)...)
 	}
 	return nil
+}
+
+// isAbortable reports whether a helper asks for a lock or for the first change of an attempt.
+func isAbortable(envelope *requestEnvelope, in *request) bool {
+	return envelope.IsFromHelper && !envelope.MustComplete &&
+		slices.Contains([]operation{opLockEntry, opLockMoves, opRemoveDirectory, opWriteIntent}, in.Operation)
 }
 
 // isDiskError is false for nil, and for the errors that follow from names and locks.

@@ -54,7 +54,8 @@ func (n *clientNetwork) announceWrite() error {
 		return nil
 	}
 	n.write.Key.ClientID, n.accesses = n.getClientID(), nil
-	_, err := n.callServers([]requestEnvelope{{server: n.write.File.ID.GetServer(), Command: announceWriteCommand, Write: n.write}})
+	replies, err := n.callServers([]requestEnvelope{{server: n.write.File.ID.GetServer(), Command: announceWriteCommand, Write: n.write}})
+	n.writers = replies[0].Writers
 	return err
 }
 

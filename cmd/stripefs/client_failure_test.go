@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -164,20 +165,28 @@ func TestKilledClusterServesOnlyAfterRecovery(t *testing.T) {
 	requireNoError(t, compareContent(t, client, file, oldData))
 }
 
-func TestStopDuringUnfinishedCallIsNotClean(t *testing.T) {
+func TestUnfinishedCallOutlivesCleanStopOrNeedsRecovery(t *testing.T) {
 	t.Parallel()
-	for _, call := range []func(*stripefs.Client, stripefs.Entry) error{
-		func(client *stripefs.Client, file stripefs.Entry) error { return client.Write(file, oldData, 0) },
-		func(client *stripefs.Client, file stripefs.Entry) error { return client.Truncate(file, 0) },
+	for expected, call := range map[string]func(*stripefs.Client, stripefs.Entry) error{
+		"old\x00\x00end":          func(client *stripefs.Client, file stripefs.Entry) error { return client.Write(file, oldData, 3) },
+		"\x00\x00\x00\x00\x00end": func(client *stripefs.Client, file stripefs.Entry) error { return client.Truncate(file, 0) },
 	} {
-		cluster := startCluster(t, t.TempDir())
-		client, network := cluster.connectClient()
-		file := createFile(t, client, "/file", []byte("old"))
-		network.interceptExchange(2, func() error { return errClientKilled })
-		if call(client, file) == nil {
-			t.Fatal("the call succeeded, expected an error")
+		for _, losesTables := range []bool{false, true} {
+			cluster := startCluster(t, t.TempDir())
+			client, network := cluster.connectClient()
+			file := createFile(t, client, "/file", []byte("old"))
+			network.interceptExchange(2, func() error { return errClientKilled })
+			if call(client, file) == nil {
+				t.Fatal("the call succeeded, expected an error")
+			}
+			if cluster.stopServers(); losesTables {
+				requireNoError(t, errors.Join(os.Remove(cluster.findLocalPath("metadata0/tables")), os.Remove(cluster.findLocalPath("metadata1/tables"))))
+				requireRefusal(t, cluster.directory)
+				continue
+			}
+			client, _ = startCluster(t, cluster.directory).connectClient()
+			requireNoError(t, client.Write(file, []byte("end"), 5))
+			requireNoError(t, compareContent(t, client, file, []byte(expected)))
 		}
-		cluster.stopServers()
-		requireRefusal(t, cluster.directory)
 	}
 }

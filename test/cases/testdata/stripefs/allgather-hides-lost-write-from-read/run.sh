@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: After `AllGather`, a rank reads zeros without an error for a write that a storage server has lost
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 echo "{\"Replace\":{\"$SOURCE_DIRECTORY/examples/goprogram/main.go\":\"$input_directory/main.go\"}}" >overlay.json

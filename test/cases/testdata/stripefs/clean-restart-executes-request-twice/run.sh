@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A clean restart of the cluster executes a `rename` twice, which destroys a synced file
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: After a clean restart of the cluster, the handle of a removed file reads as empty, and `fsync` acknowledges writes to it
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 

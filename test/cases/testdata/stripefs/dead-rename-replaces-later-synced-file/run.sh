@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The `rename` of a killed job takes effect at any later time, and destroys a file that another job has synced since
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 create_cluster ext4-ordered

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A delayed copy of a resent `unlink` runs after the call has returned `ENOENT`, and removes another job's synced file
 # requires: python3
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 proxy_port=$((base_port + 20))

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A storage server on an earlier copy of its directory is accepted, and synced data reads as zeros
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 create_cluster ext4-ordered

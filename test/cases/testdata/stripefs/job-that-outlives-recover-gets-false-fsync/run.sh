@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A job that outlives `stripefs recover` gets a successful `fsync` for data that is lost
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 

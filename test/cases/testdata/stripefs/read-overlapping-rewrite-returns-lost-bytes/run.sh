@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A read that overlaps the rewrite of lost bytes returns zeros without `EIO`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 send_signal() { kill "-$1" "${@:2}"; sleep 0.7; }

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A restart of metadata0 during the first activation blocks the cluster, and `--faults` fails a correct script of 3 ranks
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 source "$(dirname "$0")/cluster.sh"
 unset CRASHCUT_CONFIG

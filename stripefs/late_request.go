@@ -1,0 +1,71 @@
+package stripefs
+
+import (
+	"math"
+	"slices"
+)
+
+// The request of a dead client can arrive after another job has stored and synced something in its place. So each request
+// names the last reply that its client has from that server. If a conflicting request has run since then, the
+// server answers lateStatus, and only a live client sends its request again.
+
+// maximumLateCount is the number of lateStatus replies after which a request runs regardless, so that contention cannot starve it.
+const maximumLateCount = 3
+
+// lastPossibleReply as requestEnvelope.LastReply disables the check.
+var lastPossibleReply = stamp{Boot: math.MaxUint64}
+
+// conflictTracker needs no backup, because a restart closes the connections that could deliver a late request.
+type conflictTracker struct {
+	replyCount uint64
+	// conflictStamps has the reply to the last request that conflicts with a local path, a fence or the write of a client.
+	// No earlier entry that has been dropped is after droppedStamp.
+	conflictStamps map[string]stamp
+	droppedStamp   stamp
+}
+
+func (s *restartableServer) getReplyStamp() stamp {
+	return stamp{Boot: s.record.Boot, Index: s.replyCount}
+}
+
+func (s *restartableServer) noteConflicts(keys ...string) {
+	if s.conflictStamps == nil {
+		s.conflictStamps = map[string]stamp{}
+	} else if len(s.conflictStamps) >= maximumImageCount {
+		clear(s.conflictStamps)
+		s.droppedStamp = s.getReplyStamp()
+	}
+	for _, key := range keys {
+		s.conflictStamps[key] = s.getReplyStamp()
+	}
+}
+
+func (s *restartableServer) hasConflict(envelope *requestEnvelope, keys ...string) bool {
+	return s.droppedStamp.isAfter(envelope.LastReply) ||
+		slices.ContainsFunc(keys, func(key string) bool { return s.conflictStamps[key].isAfter(envelope.LastReply) })
+}
+
+func getFenceKey(name []byte) string { return "fence " + string(name) }
+
+// isLate is false for a request that destroys nothing, or that its locks protect.
+func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool {
+	switch in.Operation { //nolint:exhaustive // See above.
+	case opWriteChunk:
+		return s.hasConflict(envelope, envelope.Attempt.ID.ClientID)
+	case opRemoveEntry, opRename, opBeginTruncate:
+		return !in.HoldsLocks && s.hasConflict(envelope, listChangedPaths(in)...)
+	default:
+		return false
+	}
+}
+
+// listWriters returns the clients with an unfinished write to the bytes from start to end of file, except ownID.
+func (s *restartableServer) listWriters(file ID, start, end int64, ownID string) (clientIDs []string) {
+	for key := range s.leases.groups[file] {
+		if key.ClientID != ownID && key.Start < end && start < key.End {
+			clientIDs = append(clientIDs, key.ClientID)
+		}
+	}
+	slices.Sort(clientIDs)
+	return slices.Compact(clientIDs)
+}

@@ -1,0 +1,136 @@
+package stripefs_test
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"slices"
+	"syscall"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+var errKilled = errors.New("the client has been killed")
+
+func cloneRequests(requests []wire.Request) (clones []wire.Request) {
+	for _, request := range requests {
+		clones = append(clones, wire.Request{Server: request.Server, Message: bytes.Clone(request.Message)})
+	}
+	return clones
+}
+
+func TestCallOfKilledClientDestroysNoLaterFile(t *testing.T) {
+	t.Parallel()
+	publish := []clientCall{newCreateCall("/b/new"), newSyncedWriteCall("/b/new", 7, threeUnits), newRenameCall("/b/new", "/b/result")}
+	rewrite := []clientCall{newCreateCall("/b/result"), newSyncedWriteCall("/b/result", 7, threeUnits)}
+	overwrite := []clientCall{newSyncedWriteCall("/b/result", 7, threeUnits)}
+	for name, calls := range map[string][]clientCall{
+		"move":               append([]clientCall{newRenameCall("/a/file", "/b/result")}, publish...),
+		"rename":             append([]clientCall{newRenameCall("/b/file", "/b/result")}, publish...),
+		"unlink":             append([]clientCall{newPathCall((*stripefs.Client).Unlink, "/b/result")}, rewrite...),
+		"truncate":           append([]clientCall{newTruncateCall("/b/result", 10)}, overwrite...),
+		"write":              append([]clientCall{newWriteCall("/b/result", 100, 5000)}, overwrite...),
+		"write before a cut": {newWriteCall("/b/result", 100, 5000), newTruncateCall("/b/result", 0), newTruncateCall("/b/result", 9000)},
+	} {
+		for killIndex, remainingCount := 0, -1; remainingCount < 0; killIndex++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			later := stripefs.NewClient(cluster)
+			runCalls(t, later, newPathCall((*stripefs.Client).Mkdir, "/a"), newPathCall((*stripefs.Client).Mkdir, "/b"),
+				newCreateCall("/a/file"), newCreateCall("/b/file"), newCreateCall("/b/result"), newSyncedWriteCall("/b/result", 0, 50))
+			var delayed []wire.Request
+			remainingCount = killIndex / 2
+			_ = calls[0](cluster.newInterceptedClient(func(requests []wire.Request) error {
+				if remainingCount--; remainingCount == -1 && killIndex%2 == 1 {
+					delayed = cloneRequests(requests)
+				}
+				if remainingCount < 0 {
+					return errKilled
+				}
+				return nil
+			}))
+			runCalls(t, later, calls[1:]...)
+			expected := describeTree(t, later, "/b/result")
+			testutil.RequireValue(cluster.Exchange(delayed))(t)
+			describeTree(t, later, "/") // It ends the call of the killed client.
+			if actual := describeTree(t, later, "/b/result"); actual != expected {
+				t.Errorf("%s, kill %d: the later file is %q, expected %q", name, killIndex, actual, expected)
+			}
+		}
+	}
+}
+
+func TestDelayedCopiesOfRequestsHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	var copies []wire.Request
+	newClient := func() *stripefs.Client {
+		return cluster.newInterceptedClient(func(requests []wire.Request) error {
+			copies = append(copies, cloneRequests(requests)...)
+			return nil
+		})
+	}
+	runCalls(t, newClient(), everyChange...)
+	runCalls(t, newClient(), newPathCall((*stripefs.Client).Mkdir, "/existing"))
+	_, unlinkErr := newClient().Unlink("/later")
+	_, mkdirErr := newClient().Mkdir("/existing")
+	if !errors.Is(unlinkErr, syscall.ENOENT) || !errors.Is(mkdirErr, syscall.EEXIST) {
+		t.Fatalf("the calls returned %v and %v, expected ENOENT and EEXIST", unlinkErr, mkdirErr)
+	}
+	other := stripefs.NewClient(cluster)
+	runCalls(t, other, newCreateCall("/later"), newPathCall((*stripefs.Client).Rmdir, "/existing"), newSyncedWriteCall("/b/empty/moved", 5, threeUnits))
+	expected := describeTree(t, other, "/")
+	for _, request := range slices.Backward(copies) {
+		testutil.RequireValue(cluster.Exchange([]wire.Request{request}))(t)
+	}
+	requireDurableTree(t, cluster, expected, "copies")
+}
+
+// The other client runs between any two exchanges of the move, and waits for each of its locks.
+func TestMoveOfSlowClientEndsDespiteHelpers(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	runCalls(t, stripefs.NewClient(cluster), newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/file"))
+	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
+		poller := cluster.newInterceptedClient(func([]wire.Request) error {
+			if !yield(struct{}{}) {
+				return errKilled
+			}
+			return nil
+		})
+		for err := error(nil); err == nil; {
+			_, err = poller.ListPath("/a")
+		}
+	})
+	defer stop()
+	runCalls(t, cluster.newInterceptedClient(func([]wire.Request) error {
+		for range 20 {
+			resume()
+		}
+		return nil
+	}), newRenameCall("/a/file", "/file"))
+	requireDurableTree(t, cluster, "a()file(0:0)", "helpers")
+}
+
+func TestReadThatOverlapsRewriteReturnsNoLostBytes(t *testing.T) {
+	t.Parallel()
+	for exchangeIndex, remainingCount := 0, -1; remainingCount < 0; exchangeIndex++ {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		other := stripefs.NewClient(cluster)
+		reader := cluster.newInterceptedClient(func([]wire.Request) error {
+			if remainingCount--; remainingCount == -1 {
+				return newSyncedWriteCall("/file", 0, 100)(other)
+			}
+			return nil
+		})
+		runCalls(t, reader, newCreateCall("/file"), newWriteCall("/file", 0, 100))
+		file := testutil.RequireValue(reader.LookupPath("/file"))(t)
+		cluster.restartStorageServers()
+		remainingCount = exchangeIndex
+		if data, err := reader.ReadAll(file, 0, -1); !errors.Is(err, syscall.EIO) && !bytes.Equal(data, bytes.Repeat([]byte{1}, 100)) {
+			t.Errorf("rewrite before exchange %d: the read returned %v and %v, expected the data or EIO", exchangeIndex, data, err)
+		}
+	}
+}
