@@ -105,7 +105,9 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 			s.countChange()
 		}
 	}
-	s.isActivating, s.isActive = false, err == nil
+	if s.isActivating, s.isActive = false, err == nil; s.isActive {
+		s.allocateReserve()
+	}
 	return err
 }
 

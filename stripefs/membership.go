@@ -82,12 +82,16 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 func StartProcess(
 	server int, local disk.Disk, host wire.Host, model, newClusterID string,
 ) (handler wire.Handler, stop func() error, err error) {
-	m, err := startMember(server, local, host, model, newClusterID)
+	var m *member
+	err = RunWithReserves(func() (err error) {
+		m, err = startMember(server, local, host, model, newClusterID)
+		return err
+	}, local)
 	if err != nil {
 		return nil, nil, err
 	}
 	m.server.flushDelay = flushDelay
-	return m.handleMessage, m.server.stopCleanly, nil
+	return m.handleMessage, func() error { return RunWithReserves(m.server.stopCleanly, local) }, nil
 }
 
 func startMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (*member, error) {

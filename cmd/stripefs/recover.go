@@ -25,7 +25,7 @@ func newRecoverCommand() *cobra.Command {
 				defer local.Close()
 				disks[server] = local
 			}
-			if err := stripefs.Recover(disks); err != nil {
+			if err := stripefs.RunWithReserves(func() error { return stripefs.Recover(disks) }, disks...); err != nil {
 				return fmt.Errorf("recover %s: %w", arguments[0], err)
 			}
 			return nil

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: After a power loss of a metadata server whose disk is full, every job fails, and no client can free space
 # requires: root python3 mkfs.ext4 /dev/loop-control
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails. It needs root, for a loop device.
 if [ -z "$HAS_MOUNT_NAMESPACE" ]; then
 	unshare -m true || { echo "SET-UP FAILURE: unshare -m failed"; exit 2; }

@@ -1,0 +1,55 @@
+package stripefs
+
+import (
+	"errors"
+	"syscall"
+
+	"lakemoor.example/crashcut/sdk/disk"
+)
+
+// Only a client can free space, and only on a server that has started and been activated. So an active server keeps an
+// inode and some space in reserve, for its stop, its next start and Recover.
+
+const (
+	reservePath = "/reserve"
+	// metadataReserveSize holds a redo log of maximumImageCount images with the longest names.
+	metadataReserveSize = 6 << 20
+	storageReserveSize  = 1 << 20
+	minimumReserveSize  = 16 << 10
+)
+
+// allocateReserve takes as much of the reserve as is free. A server works without one, so it ignores errors.
+func (s *restartableServer) allocateReserve() {
+	allocator, canAllocate := s.disk.(disk.Allocator)
+	if !canAllocate || ignoreExisting(s.disk.Create(reservePath)) != nil {
+		return
+	}
+	size := int64(storageReserveSize)
+	if s.isMetadataServer() {
+		size = metadataReserveSize
+	}
+	for size >= minimumReserveSize && errors.Is(allocator.Allocate(reservePath, size), syscall.ENOSPC) {
+		size /= 2
+	}
+}
+
+// RunWithReserves calls run, which must be idempotent. After ENOSPC it releases the reserves of disks, and calls it again.
+func RunWithReserves(run func() error, disks ...disk.Disk) error {
+	err, hasReleased := run(), false
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	for _, local := range disks {
+		// Some file systems free the space only with their next commit.
+		if _, canAllocate := local.(disk.Allocator); canAllocate && local.Unlink(reservePath) == nil {
+			if syncErr := local.Syncfs(); syncErr != nil {
+				return errors.Join(err, syncErr)
+			}
+			hasReleased = true
+		}
+	}
+	if !hasReleased {
+		return err
+	}
+	return run()
+}
