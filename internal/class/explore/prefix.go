@@ -30,7 +30,8 @@ func NewPrefix(table *guard.Table, program task.Program, options Options, phaseC
 // and workLimit their Options.WorkLimit. Only the first of them also assumes firstAssumption, so the caller has to restrict the leaves to that.
 func (p *Prefix) ExploreRest(domain Domain, firstAssumption guard.Guard, overlay any, workLimit Work) (Result, error) {
 	x := p.x
-	if x.queryCondition != domain.Window {
+	// The results of queries depend on the window, on the overlay, and through restrictElements on the condition.
+	if x.queryCondition != domain.Window || x.overlay != nil {
 		x.queries, x.queryCondition = queryCache{}, domain.Window
 	}
 	x.restrictElements(domain.Condition)

@@ -90,10 +90,11 @@ func (e *evaluator) changeLink(operation string, argument value, change func(las
 	})
 }
 
-// removeNode precedes the removal or replacement of the name of node. notEmptyError is that of a directory with entries.
-func (e *evaluator) removeNode(node fsview.Node, notEmptyError error) {
+// removeNode precedes the removal or replacement of node at the path name. notEmptyError is that of a directory with entries.
+func (e *evaluator) removeNode(name string, node fsview.Node, notEmptyError error) {
 	switch node.Kind {
 	case disk.Directory:
+		e.admitPath(name, true) // A refusal depends on the entries too.
 		e.forkOnCondition(e.Or(listConditions(e.listNames(node))...), func() value { return e.raiseError(notEmptyError) }, returnNone)
 	case disk.File:
 		e.restart.isRemoved[node.Handle] = e.Or(e.getSelector(), e.testRemoved(node))
@@ -113,7 +114,8 @@ func (e *evaluator) removePath(operation string, argument value, kind disk.Kind)
 		if err := last.node.RequireKind(kind); err != nil {
 			return nil, err
 		}
-		e.removeNode(last.node, disk.WrapError(operation, e.requirePath(argument), syscall.ENOTEMPTY))
+		name := e.requirePath(argument)
+		e.removeNode(name, last.node, disk.WrapError(operation, name, syscall.ENOTEMPTY))
 		e.changeEntries(last.node, last.replaceNode(fsview.Node{}))
 		return starlark.None, nil
 	})
@@ -203,7 +205,7 @@ func (e *evaluator) callRename(arguments []value) value {
 			if err != nil {
 				return e.raiseError(wrapError(err))
 			}
-			e.removeNode(destination.node, wrapError(syscall.ENOTEMPTY))
+			e.removeNode(newPath, destination.node, wrapError(syscall.ENOTEMPTY))
 			e.changeEntries(destination.node, destination.replaceNode(source.node), source.replaceNode(fsview.Node{}))
 			return starlark.None
 		})

@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -206,9 +205,8 @@ func listRealOutcomes(t *testing.T, g *persistence.Graph, program task.Program) 
 	return outcomes, pairCount
 }
 
-// compareOutcomes requires that both symbolic evaluations of source have each real outcome. pairCount is 0 if the
-// pairs are too many. seed selects the models.
-func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pairCount int) {
+// recordWithModels records source on the models that seed selects.
+func recordWithModels(t *testing.T, source string, seed uint64) (*persistence.Graph, task.Program, workload.Options) {
 	models := persistence.GetModelNames()
 	count := uint64(len(models))
 	options := workload.Options{MetadataModel: models[seed%count], StorageModel: models[(seed+seed/count)%count], SectorSize: 512}
@@ -218,24 +216,23 @@ func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pa
 	if seed%5 > 0 { // The bare contract must include the outcomes too.
 		recorded.System.Guarantees = stripefs.DeclareGuarantees(recorded.Servers)
 	}
-	g, program := testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t)
+	return testutil.RequireValue(persistence.Build(recorded))(t), testutil.RequireValue(oracle.BuildProgram(recorded, ""))(t), options
+}
+
+// compareOutcomes requires that both symbolic evaluations of source have each real outcome. pairCount is 0 if the
+// pairs are too many. seed selects the models.
+func compareOutcomes(t *testing.T, source string, seed uint64) (outcomeCount, pairCount int) {
+	g, program, options := recordWithModels(t, source, seed)
 	expected, pairCount := listRealOutcomes(t, g, program)
 	if pairCount == 0 {
 		return 0, 0
 	}
 	for name, evaluation := range map[string]*secondcrash.Evaluation{
 		"execution":      testutil.RequireValue(secondcrash.EvaluateExecution(g, program, guard.Exported{}, explore.Options{}))(t),
-		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(recorded, nil, buildContractPhases, guard.Exported{}, nil, explore.Options{}))(t),
+		"contract graph": testutil.RequireValue(secondcrash.EvaluateContract(g.Trace, nil, buildContractPhases, guard.Exported{}, nil, explore.Options{}))(t),
 	} {
-		missed := maps.Clone(expected)
-		for _, leaf := range evaluation.Leaves {
-			if leaf.Limit != nil {
-				t.Fatalf("the %s has the limit %v for:\n%s", name, leaf.Limit, source)
-			}
-			delete(missed, leaf.Failure.Message)
-		}
-		if len(missed) > 0 {
-			t.Errorf("with %+v, the %s lacks %s for:\n%s", options, name, slices.Min(slices.Collect(maps.Keys(missed))), source)
+		if missed := listMissedOutcomes(t, source, expected, evaluation); len(missed) > 0 {
+			t.Errorf("with %+v, the %s lacks %s for:\n%s", options, name, missed[0], source)
 		}
 	}
 	return len(expected), pairCount
