@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -51,6 +52,8 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		return phases
 	}, passing, e.item.Cases, options)
 	switch {
+	case errors.Is(err, secondcrash.ErrAudit):
+		return err
 	case err != nil:
 		e.addLimit(task.LimitError{Reason: err.Error()})
 		return nil

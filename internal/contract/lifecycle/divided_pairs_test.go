@@ -68,9 +68,10 @@ func drawDividedScript(random *rand.Rand, rankCount int) string {
 	if rankCount == 1 || random.IntN(4) == 0 {
 		voteCount = 3
 		statements = append(statements, drawElement("", "if rank == 0: ")+
-			drawElement("io.write(io.open(data), count, '*')", "io.truncate(io.open(data), count)"))
+			drawElement("io.write(io.open(data), count, '*')", "io.truncate(io.open(data), count)"),
+			fmt.Sprintf("if count == %d: ", 1+random.IntN(2))+drawElement("io.create(output)", "io.unlink(input)"))
 	}
-	for range 1 + random.IntN(4-rankCount) {
+	for range rankCount - 1 + random.IntN(2) {
 		condition := drawElement("", "", fmt.Sprintf("if count == %d: ", random.IntN(voteCount+1)), fmt.Sprintf("if count != %d: ", random.IntN(voteCount+1)))
 		statements = append(statements, condition+drawOwnStatement())
 	}

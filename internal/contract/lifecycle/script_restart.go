@@ -118,7 +118,9 @@ func (s *search) listRankGroups() [][]int {
 // searchRankGroups judges groups, or all ranks together if one depends on another.
 func (s *search) searchRankGroups(scenario *task.Scenario, groups [][]int) {
 	for _, ranks := range groups {
-		if s.searchRankGroup(scenario, ranks); s.result.HasDependentRanks {
+		if s.searchRankGroup(scenario, ranks); s.err != nil {
+			return
+		} else if s.result.HasDependentRanks {
 			s.result.HasDependentRanks = false
 			s.searchRankGroup(scenario, nil)
 			return

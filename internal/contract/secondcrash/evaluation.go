@@ -39,6 +39,8 @@ type Evaluation struct {
 
 	// crash has the changes and the losses of all explorations.
 	crash *crash
+	// program has the phases of restart and check, and those whose writes they read.
+	program task.Program
 	// recovery has run the phases before restart.
 	recovery              *explore.Prefix
 	runBudget             int64
@@ -116,6 +118,7 @@ func (e *Evaluation) exploreRecovery(program task.Program) (err error) {
 		}
 	}
 	program.Oracle = slices.Concat(writing, application)
+	e.program = program
 	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
 	e.recovery, err = explore.NewPrefix(e.Table, program, options, len(program.Recovery)+len(writing))
 	e.addResult(e.recovery.Result, guard.True)
@@ -160,7 +163,9 @@ func evaluatePairs(
 		}
 		if e.HasDependentRanks || !used.exceedsCounts(counts) {
 			e.exploredStepCount = table.GetSolverStepCount()
-			e.decideLeaves()
+			if err := e.decideLeaves(); err != nil {
+				return nil, err
+			}
 			return e, nil
 		}
 		counts, earlierWork = variableCounts{max(counts.steps, 2*used.steps), max(counts.losses, 2*used.losses)}, e.Work
@@ -176,26 +181,29 @@ func (e *Evaluation) MeasureWork() explore.Work {
 const solverBudgetReason = "a failure was neither found nor excluded (run budget)"
 
 // decideLeaves completes Passing, removes the leaves outside it, and turns undecided failures into limits.
-func (e *Evaluation) decideLeaves() {
+func (e *Evaluation) decideLeaves() error {
 	leaves := e.Leaves
 	if e.Leaves = nil; e.HasDependentRanks {
-		return
+		return nil
 	}
 	// A second crash before the first call of restart leaves the files of the first.
 	omitSecondCrash, budget := e.fixSecondCrash(e.Table.GetGraph().NewSet()), e.solverBudget
 	var pairs []persistence.Set
 	var answers []guard.Answer
-	var rejected []guard.Guard
+	var rejected []explore.Leaf
 	for _, leaf := range leaves {
 		pair, answer := e.solvePassing(leaf.Guard, budget)
 		if answer == guard.Unknown || answer == guard.Satisfiable && leaf.Limit != nil {
 			budget = e.solverBudget / 64 // The evaluation cannot pass any more, so it only looks for easy failures.
 		} else if answer == guard.Satisfiable {
-			rejected = append(rejected, omitSecondCrash(leaf.Guard))
+			rejected = append(rejected, explore.Leaf{Guard: omitSecondCrash(leaf.Guard), Failure: leaf.Failure})
 		}
 		pairs, answers = append(pairs, pair), append(answers, answer)
 	}
-	e.Passing = e.Table.And(e.Passing, e.Table.Or(rejected...).Not())
+	if err := e.auditRejectedCrashes(rejected); err != nil {
+		return err
+	}
+	e.Passing = e.Table.And(e.Passing, e.uniteLeaves(rejected).Not())
 	for index, leaf := range leaves {
 		if answers[index] == guard.Unknown && leaf.Failure != nil {
 			leaf.Failure, leaf.Limit = nil, &task.LimitError{Reason: solverBudgetReason, Source: GetSource(leaf.Failure)}
@@ -206,6 +214,15 @@ func (e *Evaluation) decideLeaves() {
 			e.Leaves = append(e.Leaves, leaf)
 		}
 	}
+	return nil
+}
+
+func (e *Evaluation) uniteLeaves(leaves []explore.Leaf) guard.Guard {
+	guards := make([]guard.Guard, len(leaves))
+	for index, leaf := range leaves {
+		guards[index] = leaf.Guard
+	}
+	return e.Table.Or(guards...)
 }
 
 // solvePassing returns the smallest pair of a cube that implies f, within Passing. Most searches need not visit that.
