@@ -68,6 +68,10 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	for _, jobReport := range batch.Reports {
 		r.status = combineStatuses(r.status, verdictStatuses[batch.GetGateVerdict(jobReport)])
 	}
+	gaps := batch.ListGateGaps()
+	for _, gap := range gaps {
+		r.addErrors(withExitStatus(exitIncomplete, fmt.Errorf("--fail-on %s: %s: %s", render.FailOnNew, gap.Name, gap.Error)))
+	}
 	for _, note := range r.risks.ListNotes(batch.Reports) {
 		fmt.Fprintln(r, "crashcut: note:", terminal.EscapeLines(note))
 	}
@@ -86,7 +90,9 @@ func (r *reporter) writeReports(ctx context.Context, origin jobOrigin) error {
 	if !r.flags.isJSON && len(jobs) > len(r.rejectedInputs) {
 		r.addErrors(render.WriteText(r.stdout, batch, r.hasColor()))
 	}
-	r.writeFile(r.flags.junitPath, func(output io.Writer) error { return render.WriteJUnit(output, batch) })
+	junitBatch := batch
+	junitBatch.Reports = slices.Concat(batch.Reports, gaps)
+	r.writeFile(r.flags.junitPath, func(output io.Writer) error { return render.WriteJUnit(output, junitBatch) })
 	r.writeFile(r.flags.htmlPath, func(output io.Writer) error { return web.WriteFile(ctx, output, r.title, batch, jobs, origin.blobs) })
 	return withExitStatus(r.status, nil)
 }
@@ -98,6 +104,19 @@ func createOutputDirectories(flags reportFlags) error {
 		}
 	}
 	return nil
+}
+
+// invalidateJUnitFile replaces the results of an earlier command in the file at path with an error, which remains if this
+// command ends without its reports. writeReports reports a file that cannot be written.
+func invalidateJUnitFile(path string) {
+	if info, err := os.Stat(path); err != nil || isAppendedTo(path, info) || findStandardStream(info) != nil {
+		return
+	}
+	unfinished := report.Report{Name: "crashcut", Status: report.Incomplete, Error: "the command has ended without its reports"}
+	var content bytes.Buffer
+	if render.WriteJUnit(&content, render.Batch{Reports: []report.Report{unfinished}}) == nil {
+		_ = replaceOutputFile(path, content.Bytes())
+	}
 }
 
 // writeFile does nothing if path is empty.
@@ -120,13 +139,11 @@ func (r *reporter) writeFile(path string, write func(io.Writer) error) {
 func replaceOutputFile(path string, content []byte) error {
 	mode := os.FileMode(0o644)
 	if info, err := os.Stat(path); err == nil {
-		for _, stream := range []*os.File{os.Stdout, os.Stderr} {
-			if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
-				_, err = stream.Write(content)
-				return err
-			}
+		if stream := findStandardStream(info); stream != nil {
+			_, err = stream.Write(content)
+			return err
 		}
-		if mode = info.Mode(); !mode.IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path)) {
+		if mode = info.Mode(); isAppendedTo(path, info) {
 			return appendToFile(path, content)
 		}
 		if path, err = filepath.EvalSymlinks(path); err != nil {
@@ -137,6 +154,20 @@ func replaceOutputFile(path string, content []byte) error {
 		_, err := file.Write(content)
 		return errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
 	})
+}
+
+// findStandardStream returns the standard output or error if that is the file of info, and otherwise nil.
+func findStandardStream(info os.FileInfo) *os.File {
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
+			return stream
+		}
+	}
+	return nil
+}
+
+func isAppendedTo(path string, info os.FileInfo) bool {
+	return !info.Mode().IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path))
 }
 
 func appendToFile(path string, content []byte) error {
@@ -246,7 +277,7 @@ func writeJSON(output io.Writer, batch render.Batch) error {
 				line.Changes[earlier.Findings[index].ID] = triage.Known // batch.Causes has the earlier findings with any other mark.
 			}
 		}
-		for _, cause := range batch.Causes {
+		for _, cause := range slices.Backward(batch.Causes) { // Jobs of equal name get the first of their marks, as in the gate.
 			for _, id := range cause.ListFindingIDs(jobReport.Name) {
 				if cause.Change != "" {
 					line.Changes[id] = cause.Change

@@ -99,6 +99,7 @@ func newReporter(command *cobra.Command, flags reportFlags) (*reporter, error) {
 	r.isSubmission, r.printedJobIDs = command.Name() == "submit", map[string]bool{}
 	r.title = fmt.Sprintf("crashcut %s %.80s", command.Name(), strings.Join(command.Flags().Args(), " "))
 	r.developerFlag, _ = command.Flags().GetString("developer") // Only some commands have the flag.
+	invalidateJUnitFile(flags.junitPath)
 	if flags.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %s; expected a positive duration", flags.timeout)
 	}

@@ -99,7 +99,7 @@ func newSubmitCommand() *cobra.Command {
 // addDetachFlag adds --detach, which excludes the flags that need the jobs' results.
 func addDetachFlag(command *cobra.Command, isDetached *bool) {
 	command.Flags().BoolVar(isDetached, "detach", false, "print only one job ID per line, once each is durable")
-	for _, name := range []string{"witness-directory", "junit", "html", "timeout", "fail-fast"} {
+	for _, name := range []string{"witness-directory", "junit", "html", "timeout", "fail-fast", "fail-on", "require-complete"} {
 		command.MarkFlagsMutuallyExclusive("detach", name)
 	}
 }

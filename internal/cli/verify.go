@@ -70,7 +70,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	if err != nil {
 		return input.NameFile(path, err)
 	}
-	recorded, err := trace.ReadFileWithoutData(tracePath)
+	recorded, err := trace.ReadFile(tracePath)
 	if err != nil {
 		return input.NameFile(path, err)
 	}
@@ -125,6 +125,9 @@ func describeVerification(
 	expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks,
 ) (string, exitStatus) {
 	subject, absence := "finding "+expected.ID, triage.ExplainAbsence(expected, earlier, current)
+	if expected.ID == "" {
+		subject = "the failure of the witness"
+	}
 	switch {
 	case triage.HasCause(current.Summary, expected):
 		return "still failing: " + subject + " is present", exitFailed

@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -127,12 +128,19 @@ func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, envir
 	if err != nil {
 		return describeInputError(err)
 	}
+	recorded := graph.Trace
+	if sourcetext.IsRecordingOfRun(recorded) && recorded.Execution.Index == 0 {
+		if recorded, err = trace.ReadFile(tracePath); err != nil {
+			return describeInputError(err)
+		}
+	}
+	inputs := SummarizeInputs(recorded, spec)
 	if spec.Options.Engine == ClassEngine {
 		result, err = executeClassUnit(ctx, spec, job.Unit{}, environment, (*classUnit).executeRoot)
 	} else {
 		result, err = executeExplicitRoot(ctx, spec, tracePath, environment)
 	}
-	result.Summary.Merge(SummarizeInputs(graph.Trace, spec))
+	result.Summary.Merge(inputs)
 	return result, err
 }
 

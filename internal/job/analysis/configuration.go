@@ -19,10 +19,11 @@ import (
 // earlierTraceFormat marks a trace of version 1 on a model whose rules have changed since.
 const earlierTraceFormat report.CoverageKind = "earlier_trace_format"
 
-// workloadNames are the globals of a script that decide its calls.
-var workloadNames = []string{"ranks", "setup", "run", "restart"}
+// workloadNames are the globals of a script that a recording reads: all that have a meaning, except check.
+var workloadNames = []string{"ranks", "idle_seconds", "setup", "run", "restart"}
 
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
+// The first execution of a script must have its data.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
 	source := sourcetext.ParseWorkload(recorded.Workload).IncludeIndirectWrites()
 	var checker []byte
@@ -147,7 +148,7 @@ func formatChanges(recorded *trace.Trace) (changes []byte, syncCount int) {
 		default:
 			isInSetup := call.Begin == trace.None
 			byRank[call.Rank] = fmt.Appendln(
-				byRank[call.Rank], call.Rank, isInSetup, call.Name, call.Path, call.NewPath, call.Offset, len(call.Data))
+				byRank[call.Rank], call.Rank, isInSetup, call.Name, call.Path, call.NewPath, call.Offset, digest.HashBytes(call.Data))
 		}
 	}
 	for _, rank := range slices.Sorted(maps.Keys(byRank)) {

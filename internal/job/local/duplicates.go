@@ -96,7 +96,7 @@ func (d *deduplicator) addJob(prepared input.Job, observe func(report.Report)) {
 }
 
 func hasOnlyPasses(current report.Report) bool {
-	return len(current.Findings)+len(current.Unexplorable) == 0
+	return len(current.Findings)+len(current.LatentFindings)+len(current.Unexplorable) == 0
 }
 
 // renameScript returns the report of a passed job for the same script under newName. Only its coverage and assertions name the script.

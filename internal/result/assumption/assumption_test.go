@@ -82,3 +82,25 @@ func TestMergedNumbersMatchExactlyTheirValues(t *testing.T) {
 		}
 	}
 }
+
+func TestLongListsOfNumbersMatchNothingElse(t *testing.T) {
+	newAssumption := func(name any) Assumption {
+		return Assumption{First: Operation{Call: "write", Path: fmt.Sprint("/out/", name)}, Relation: IsAtomic}
+	}
+	for _, count := range []int{20, expansionLimit + 100} {
+		var selected []Assumption
+		for index := range count {
+			selected = append(selected, newAssumption(index*index))
+		}
+		merged := MergeNumbers(selected)
+		rules := NewRules(merged...)
+		if !rules.ImpliesAll(merged) || !rules.ImpliesAll([]string{selected[0].String(), selected[count/2].String(), selected[count-1].String()}) {
+			t.Errorf("the %d rules for %d numbers do not imply those", len(merged), count)
+		}
+		for _, name := range []any{"restart", 2, count*count + 1} {
+			if rules.ImpliesAll([]string{newAssumption(name).String()}) {
+				t.Errorf("the rules for %d numbers imply %v", count, newAssumption(name))
+			}
+		}
+	}
+}

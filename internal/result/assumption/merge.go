@@ -10,17 +10,13 @@ import (
 	"lakemoor.example/crashcut/internal/base/numbered"
 )
 
-const (
-	// expansionLimit bounds the texts that one pattern of MergeNumbers matches, apart from its wildcards.
-	expansionLimit = 4096
-	// itemLimit bounds the values and ranges that MergeNumbers puts between one pair of braces.
-	itemLimit = 12
-)
+// expansionLimit bounds the texts that one pattern of MergeNumbers matches, apart from its wildcards.
+const expansionLimit = 4096
 
 // MergeNumbers returns sorted texts that imply all of assumptions, whose patterns must have no ranges. It joins those
 // that differ only in numbers, such as ranks and steps, and lists the values of each number.
 func MergeNumbers(assumptions []Assumption) (texts []string) {
-	// numbers[shape][i] has the values of the i-th number of the assumptions with that shape.
+	// numbers[shape] has the numbers of each assumption with that shape.
 	numbers := map[Assumption][][]string{}
 	for _, shape := range assumptions {
 		var values []string
@@ -29,43 +25,51 @@ func MergeNumbers(assumptions []Assumption) (texts []string) {
 			*field, own = numbered.SplitNumbers(*field)
 			values = append(values, own...)
 		}
-		if numbers[shape] == nil {
-			numbers[shape] = make([][]string, len(values))
-		}
-		for index, value := range values {
-			numbers[shape][index] = append(numbers[shape][index], value)
-		}
+		numbers[shape] = append(numbers[shape], values)
 	}
-	for merged, values := range numbers {
-		for _, field := range merged.listPatterns() {
-			remainingCount := expansionLimit
-			*field = numbered.ReplaceNumbers(*field, func(string) string {
-				text, count := formatNumbers(values[0], remainingCount)
-				values, remainingCount = values[1:], remainingCount/count
-				return text
-			})
-		}
-		texts = append(texts, merged.String())
+	for shape, rows := range numbers {
+		slices.SortFunc(rows, func(a, b []string) int { return slices.CompareFunc(a, b, compareNumbers) })
+		texts = append(texts, formatShape(shape, slices.CompactFunc(rows, slices.Equal))...)
 	}
 	slices.Sort(texts)
 	return texts
 }
 
-// formatNumbers returns a pattern that matches each of values, and the number of its expansions, at most limit.
-func formatNumbers(values []string, limit int) (text string, expansionCount int) {
-	slices.SortFunc(values, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	if values = slices.Compact(values); len(values) == 1 {
-		return values[0], 1
+func compareNumbers(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
+
+// formatShape returns shape with the numbers of all rows, or several texts if a pattern of one would exceed expansionLimit.
+func formatShape(shape Assumption, rows [][]string) []string {
+	merged, column := shape, 0
+	for _, field := range merged.listPatterns() {
+		expansionCount := 1
+		*field = numbered.ReplaceNumbers(*field, func(string) string {
+			values := make([]string, len(rows))
+			for index, row := range rows {
+				values[index] = row[column]
+			}
+			slices.SortFunc(values, compareNumbers)
+			values = slices.Compact(values)
+			column, expansionCount = column+1, min(expansionCount*len(values), expansionLimit+1)
+			return formatNumbers(values)
+		})
+		if expansionCount > expansionLimit {
+			return append(formatShape(shape, rows[:len(rows)/2]), formatShape(shape, rows[len(rows)/2:])...)
+		}
+	}
+	return []string{merged.String()}
+}
+
+// formatNumbers returns a pattern that matches exactly values, which are sorted and distinct.
+func formatNumbers(values []string) string {
+	if len(values) == 1 {
+		return values[0]
 	}
 	var items []string
 	for rest := values; len(rest) > 0; {
 		item, count := formatRange(rest)
 		items, rest = append(items, item), rest[count:]
 	}
-	if len(items) > itemLimit || len(values) > limit {
-		return "*", 1
-	}
-	return "{" + strings.Join(items, ",") + "}", len(values)
+	return "{" + strings.Join(items, ",") + "}"
 }
 
 // formatRange returns the longest range with which values begins, or else its first value, and their number.

@@ -1,9 +1,6 @@
 package assumption
 
-import (
-	"path"
-	"slices"
-)
+import "slices"
 
 // Rules is a list of assumptions that are taken as true. Its zero value is empty.
 type Rules struct {
@@ -114,16 +111,4 @@ func OmitImplied(texts []string) (kept []string) {
 		}
 	}
 	return kept
-}
-
-// OmitDirectories returns texts with only the last component of each path.
-func OmitDirectories(texts []string) (shortened []string) {
-	for _, text := range texts {
-		if a, err := ParseText(text); err == nil {
-			a.First.Path, a.Second.Path = path.Base(a.First.Path), path.Base(a.Second.Path)
-			text = a.String()
-		}
-		shortened = append(shortened, text)
-	}
-	return shortened
 }

@@ -55,7 +55,8 @@ func (b Batch) GetGateVerdict(jobReport report.Report) report.Verdict {
 // getNewFindingVerdict treats known findings as accepted. A finding that may be new, or a state that may hide one, never passes.
 func (b Batch) getNewFindingVerdict(jobReport report.Report) report.Verdict {
 	verdict := report.VerdictAccepted
-	if !triage.HasAllFindings(jobReport) || b.Risks.HasUnacceptedContribution(triage.OmitKnownContributions(jobReport, b.Baseline)) {
+	if !triage.HasAllFindings(jobReport) || jobReport.Coverage.HasKind(report.SkippedScenarios) ||
+		b.Risks.HasUnacceptedContribution(triage.OmitKnownContributions(jobReport, b.Baseline)) {
 		verdict = report.VerdictUnknown
 	}
 	for _, finding := range jobReport.Findings {
@@ -68,4 +69,22 @@ func (b Batch) getNewFindingVerdict(jobReport report.Report) report.Verdict {
 		}
 	}
 	return verdict
+}
+
+// ListGateGaps returns an incomplete job for each reason why the batch fails --fail-on new that is none of its own jobs:
+// a job of the baseline that it lacks, or an earlier finding that it may still have.
+func (b Batch) ListGateGaps() (gaps []report.Report) {
+	if !slices.Contains(b.FailOn, FailOnNew) {
+		return nil
+	}
+	for _, name := range triage.ListMissingJobs(b.Baseline, b.Reports) {
+		gaps = append(gaps, report.Report{Name: name, Status: report.Incomplete, Error: "this job of the baseline is missing"})
+	}
+	for _, cause := range b.Causes {
+		if cause.IsEarlier && cause.Change == triage.Undetermined && len(gaps) == 0 {
+			message := "the earlier finding " + cause.ID + " is undetermined: " + cause.Reason
+			gaps = append(gaps, report.Report{Name: cause.Jobs[0], Status: report.Incomplete, Error: message})
+		}
+	}
+	return gaps
 }

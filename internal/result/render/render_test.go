@@ -65,9 +65,13 @@ func readSampleBatch(t *testing.T) Batch {
 			}
 		}
 	}
-	earlier := []report.Report{{Name: "clean", Status: report.Complete, Summary: report.Summary{Findings: report.Findings{
-		{ID: "cccccccccccc", Layer: "checkpoint", Title: "an earlier bug"}, {ID: "bbbbbbbbbbbb"},
-	}}}}
+	newEarlierJob := func(name string, finding report.Finding) report.Report {
+		return report.Report{Name: name, Status: report.Complete, Summary: report.Summary{Findings: report.Findings{finding}}}
+	}
+	earlier := []report.Report{
+		newEarlierJob("clean", report.Finding{ID: "cccccccccccc", Layer: "checkpoint", Title: "an earlier bug"}),
+		newEarlierJob("tolerated", report.Finding{ID: "bbbbbbbbbbbb", Layer: "application", Assumptions: []string{rule}}),
+	}
 	return Batch{
 		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
 		Risks: triage.NewRisks(triage.Risk{Rule: rule, Expiry: "2030-01-31", Reason: "scratch data"}),

@@ -36,7 +36,7 @@ type Configuration struct {
 	// UnsynchronizedHash is the WorkloadHash of a script without the statements that only sync or wait at a barrier.
 	UnsynchronizedHash string `json:"unsynchronized_hash,omitempty"`
 	// SyncCount is the number of syncs and barriers in the first execution of a script. ChangesHash is that of its changes
-	// and marks without their data, and of restart without syncs.
+	// and marks, and of restart without syncs.
 	SyncCount   int    `json:"sync_count,omitempty"`
 	ChangesHash string `json:"changes_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.

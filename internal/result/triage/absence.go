@@ -42,16 +42,22 @@ func ExplainAbsence(finding report.Finding, earlier report.Summary, current repo
 	}
 	criteria, isApplication := listChangedCriteria(finding, earlier, current.Summary), finding.Layer == string(task.Application)
 	isOtherBuild, isOtherWorkload := a.Target != b.Target, a.WorkloadHash != b.WorkloadHash
+	isOfFirstExecution := finding.Crash == nil || finding.Crash.Execution == 0 // ChangesHash describes no other.
 	isOtherSynchronization := isOtherWorkload && (b.UnsynchronizedHash != "" && a.UnsynchronizedHash == b.UnsynchronizedHash ||
-		b.ChangesHash != "" && a.ChangesHash == b.ChangesHash && b.SyncCount > a.SyncCount)
+		isOfFirstExecution && b.ChangesHash != "" && a.ChangesHash == b.ChangesHash && b.SyncCount > a.SyncCount)
 	// Nothing identifies a checker program's environment, or the code of a traced program.
-	isControlled := !isApplication || b.IsScript && !b.HasCheckerProgram
+	isControlled := !mayDependOnCheck(finding) || b.IsScript && !b.HasCheckerProgram
 	if len(criteria) == 0 && isControlled && (isOtherBuild && !isOtherWorkload || isApplication && isOtherSynchronization) {
 		return Absence{Change: Fixed, HasSameCriteria: true}
 	}
 	changes := append(listTrueKeys(map[string]bool{"build": isOtherBuild, "workload": isOtherWorkload}), criteria...)
 	reason := "changed: " + cmp.Or(strings.Join(changes, ", "), "no recorded input")
 	return Absence{Change: Absent, Reason: reason, HasSameCriteria: len(criteria) == 0}
+}
+
+// mayDependOnCheck also holds for the witness of a listed state, which has no layer.
+func mayDependOnCheck(finding report.Finding) bool {
+	return finding.Layer == "" || finding.Layer == string(task.Application)
 }
 
 func listTrueKeys(values map[string]bool) []string {
@@ -74,7 +80,7 @@ func listChangedCriteria(finding report.Finding, earlier, current report.Summary
 		"--faults":          finding.Fault != "" && !coversFaults(current.Coverage, earlier.Coverage),
 		"--exclude":         hasOtherEntries(trace.ExcludedNames),
 	}
-	if finding.Layer == string(task.Application) {
+	if mayDependOnCheck(finding) {
 		isChanged["check"] = a.AssertionHash != b.AssertionHash
 		isChanged["files of the checker"] = hasOtherEntries(report.CheckerFiles)
 		isChanged["restart"] = a.RestartAssertionHash != b.RestartAssertionHash &&

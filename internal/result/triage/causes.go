@@ -79,7 +79,7 @@ func compareWitnesses(a, b Occurrence) int {
 
 // GroupCauses returns the causes of a batch, the most widespread first.
 func GroupCauses(reports []report.Report) []Cause {
-	return sortCauses(collectCauses(reports, func(report.Report, report.Finding) (Change, string) { return "", "" }))
+	return sortCauses(collectCauses(reports, func(int, report.Finding) (Change, string) { return "", "" }))
 }
 
 // explainUnfinishedBaseline returns why baseline may lack finding although it existed already, or "". predecessors are its
@@ -112,14 +112,6 @@ func omitScenarioLimits(jobReport report.Report) report.Report {
 	return jobReport
 }
 
-func groupByName(reports []report.Report) map[string][]report.Report {
-	byName := map[string][]report.Report{}
-	for _, jobReport := range reports {
-		byName[jobReport.Name] = append(byName[jobReport.Name], jobReport)
-	}
-	return byName
-}
-
 // HasAllFindings reports whether the absence of a finding from jobReport proves that its cause is absent.
 func HasAllFindings(jobReport report.Report) bool {
 	return jobReport.Status == report.Complete && !jobReport.Coverage.HasKind(report.OlderEngine) &&
@@ -129,11 +121,11 @@ func HasAllFindings(jobReport report.Report) bool {
 }
 
 // collectCauses groups the findings of reports by their cause ID and by the Change that classify returns.
-func collectCauses(reports []report.Report, classify func(report.Report, report.Finding) (_ Change, reason string)) []Cause {
+func collectCauses(reports []report.Report, classify func(jobIndex int, _ report.Finding) (_ Change, reason string)) []Cause {
 	causes := map[[2]string]Cause{}
 	for jobIndex, jobReport := range reports {
 		for findingIndex, finding := range jobReport.Findings {
-			change, reason := classify(jobReport, finding)
+			change, reason := classify(jobIndex, finding)
 			key := [2]string{finding.GetCauseID(), string(change)}
 			cause, exists := causes[key]
 			if !exists || cause.Occurrences[len(cause.Occurrences)-1].JobIndex != jobIndex {

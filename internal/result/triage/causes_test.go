@@ -22,8 +22,8 @@ func TestChangesFollowTheCodeSite(t *testing.T) {
 		current  report.Findings
 		expected []Change
 	}{
-		"other path":              {newJob("a", report.Complete, first), report.Findings{moved}, []Change{Known}},
-		"other job":               {newJob("b", report.Complete, first), report.Findings{moved}, []Change{Known}},
+		"other path":              {newJob("a", report.Complete, first), report.Findings{moved}, []Change{New}},
+		"other job":               {newJob("b", report.Complete, first), report.Findings{first}, []Change{New, Undetermined}},
 		"further rank":            {newJob("a", report.Complete, first), report.Findings{newFinding("first", "/a/part.2")}, []Change{New}},
 		"further path":            {newJob("a", report.Complete, first), report.Findings{first, moved}, []Change{New, Known}},
 		"earlier release":         {newJob("a", report.Complete, former), report.Findings{first}, []Change{Known}},

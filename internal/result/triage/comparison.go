@@ -10,13 +10,14 @@ import (
 
 // CompareBatches returns the causes of both batches, each with its Change.
 func CompareBatches(earlier, current []report.Report) []Cause {
-	earlierByName, currentByName := groupByName(earlier), groupByName(current)
-	isContinued := map[string]bool{}
-	causes := collectCauses(current, func(jobReport report.Report, finding report.Finding) (Change, string) {
-		change, reason := classifyFinding(finding, jobReport.Summary, earlier, earlierByName[jobReport.Name])
-		isContinued[finding.GetCauseID()] = isContinued[finding.GetCauseID()] || change == Known
-		return change, reason
+	matches, missing := matchJobs(earlier, current)
+	causes := collectCauses(current, func(jobIndex int, finding report.Finding) (Change, string) {
+		return classifyFinding(finding, current[jobIndex].Summary, earlier, matches[jobIndex])
 	})
+	isContinued := map[string]bool{}
+	for _, cause := range causes {
+		isContinued[cause.CauseID] = isContinued[cause.CauseID] || cause.Change == Known
+	}
 	// A cause gets the weakest result of the jobs that had it.
 	absences := map[string]Absence{}
 	addAbsence := func(causeID string, added Absence) {
@@ -24,16 +25,17 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 			absences[causeID] = added
 		}
 	}
-	for _, cause := range collectCauses(earlier, func(jobReport report.Report, finding report.Finding) (Change, string) {
-		causeID, successors := finding.GetCauseID(), currentByName[jobReport.Name]
-		if isContinued[causeID] || slices.ContainsFunc(successors, func(r report.Report) bool { return HasCause(r.Summary, finding) }) {
+	for _, cause := range collectCauses(earlier, func(jobIndex int, finding report.Finding) (Change, string) {
+		causeID, jobReport := finding.GetCauseID(), earlier[jobIndex]
+		successors := selectJobs(current, func(index int) bool { return slices.Contains(matches[index].predecessors, jobIndex) })
+		if isContinued[causeID] || slices.ContainsFunc(successors, func(index int) bool { return HasCause(current[index].Summary, finding) }) {
 			return Known, ""
 		}
-		if len(successors) < len(earlierByName[jobReport.Name]) {
+		if slices.Contains(missing, jobIndex) {
 			addAbsence(causeID, Absence{Change: Undetermined, Reason: "the job " + jobReport.Name + " is missing"})
 		}
-		for _, successor := range successors {
-			addAbsence(causeID, ExplainAbsence(finding, jobReport.Summary, successor))
+		for _, index := range successors {
+			addAbsence(causeID, ExplainAbsence(finding, jobReport.Summary, current[index]))
 		}
 		return Absent, ""
 	}) {
@@ -45,17 +47,24 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 	return sortCauses(causes)
 }
 
-// classifyFinding relates a current finding to baseline. predecessors are its jobs with the name of the finding's job.
-func classifyFinding(
-	finding report.Finding, current report.Summary, baseline, predecessors []report.Report,
-) (_ Change, reason string) {
-	// A new workload has paths of its own, so only the code site can be compared.
-	hasSite := func(r report.Report) bool {
-		return slices.ContainsFunc(r.Findings, func(other report.Finding) bool { return other.GetCauseID() == finding.GetCauseID() })
+// classifyFinding relates a finding of current, which has match, to baseline.
+func classifyFinding(finding report.Finding, current report.Summary, baseline []report.Report, match jobMatch) (_ Change, reason string) {
+	var predecessors []report.Report
+	coveringCount := 0
+	for _, index := range match.predecessors {
+		predecessor := baseline[index]
+		predecessors = append(predecessors, predecessor)
+		if isKnownFrom(finding, current.Configuration, predecessor.Summary) {
+			coveringCount++
+		}
 	}
-	if isCovered(finding, predecessors) || isMoved(finding, current, predecessors) ||
-		len(predecessors) == 0 && slices.ContainsFunc(baseline, hasSite) {
+	switch {
+	case coveringCount > 0 && (coveringCount < len(predecessors) || match.isSurplus):
+		return Undetermined, "several changed jobs have the name " + predecessors[0].Name
+	case coveringCount > 0, len(predecessors) == 0 && isKnownBugOfBuild(finding, baseline):
 		return Known, ""
+	case slices.ContainsFunc(predecessors, func(r report.Report) bool { return hasUnprovedMatch(finding, r.Findings) }):
+		return Undetermined, "the earlier job has this finding, but no orderings show that the changes have added nothing to it"
 	}
 	if reason := explainUnfinishedBaseline(finding, baseline, predecessors); reason != "" {
 		return Undetermined, reason
@@ -68,39 +77,62 @@ func classifyFinding(
 	return New, ""
 }
 
-// isMoved reports whether finding, which is one of current, replaces an application's finding of predecessors that
-// has its code site, and its assumptions in another directory.
-func isMoved(finding report.Finding, current report.Summary, predecessors []report.Report) bool {
-	var texts []string
-	for _, predecessor := range predecessors {
-		for _, other := range predecessor.Findings {
-			remains := slices.ContainsFunc(current.Findings, func(f report.Finding) bool { return f.ID == other.ID })
-			if other.Layer == string(task.Application) && other.GetCauseID() == finding.GetCauseID() && !remains {
-				texts = append(texts, assumption.OmitDirectories(other.Assumptions)...)
+// isKnownFrom reports whether finding, of a job with configuration, has no failure that is new since earlier.
+func isKnownFrom(finding report.Finding, configuration report.Configuration, earlier report.Summary) bool {
+	isSameJob := hasSameCode(configuration, earlier.Configuration) && hasSameSettings(configuration, earlier.Configuration)
+	hasSameID := func(other report.Finding) bool { return other.ID == finding.ID }
+	switch {
+	case isSameJob && configuration.Target == earlier.Configuration.Target && configuration.IsScript && slices.ContainsFunc(earlier.Findings, hasSameID):
+		return true // Another seed can select other executions, and so other assumptions, but adds no bug.
+	case isCovered(finding, earlier.Findings):
+		return true
+	}
+	// An edit of a script can add a bug to a failure that has no orderings.
+	isEditedScript := finding.Layer == string(task.Application) && configuration.IsScript && !hasSameCode(configuration, earlier.Configuration)
+	return slices.ContainsFunc(earlier.Findings, func(other report.Finding) bool {
+		orderings := slices.DeleteFunc(slices.Clone(finding.Assumptions), func(text string) bool { return text == assumption.None })
+		return hasSameTexts(other, finding) || !isEditedScript && !hasAssumptions(other) && hasSameFiles(other, finding) &&
+			(len(other.Assumptions) == 0 || len(assumption.NewRules(other.Assumptions...).ListMissing(orderings)) == 0)
+	})
+}
+
+// isKnownBugOfBuild reports whether the orderings of the findings of baseline at the code site of finding prevent it too.
+// Only a site below the application is the same code in every workload.
+func isKnownBugOfBuild(finding report.Finding, baseline []report.Report) bool {
+	var atSite []report.Finding
+	for _, jobReport := range baseline {
+		for _, other := range jobReport.Findings {
+			if other.GetCauseID() == finding.GetCauseID() {
+				atSite = append(atSite, other)
 			}
 		}
 	}
-	return assumption.NewRules(texts...).ImpliesAll(assumption.OmitDirectories(finding.Assumptions))
+	return finding.Layer != string(task.Application) && isCovered(finding, atSite)
+}
+
+// hasUnprovedMatch reports whether one of earlier looks like finding, and either lacks orderings.
+func hasUnprovedMatch(finding report.Finding, earlier []report.Finding) bool {
+	return slices.ContainsFunc(earlier, func(other report.Finding) bool {
+		return hasSameFiles(other, finding) && (!hasAssumptions(other) || !hasAssumptions(finding))
+	})
+}
+
+// hasSameFiles reports whether current has the ID of earlier, and no further file.
+func hasSameFiles(earlier, current report.Finding) bool {
+	isFurther := func(file string) bool { return !slices.Contains(earlier.Files, file) }
+	return earlier.Layer == current.Layer && earlier.ID == current.ID && !slices.ContainsFunc(current.Files, isFurther)
 }
 
 func hasAssumptions(finding report.Finding) bool {
 	return len(finding.Assumptions) > 0 && !slices.Contains(finding.Assumptions, assumption.None)
 }
 
-// isCovered reports whether the assumptions that exclude the findings of reports exclude finding too. Without
-// assumptions, it needs a finding with the same ID or the same texts, and all its files.
-func isCovered(finding report.Finding, reports []report.Report) bool {
+// isCovered reports whether the assumptions that exclude the findings of earlier exclude finding too.
+func isCovered(finding report.Finding, earlier []report.Finding) bool {
 	var texts []string
-	for _, jobReport := range reports {
-		for _, other := range jobReport.Findings {
-			isFurther := func(file string) bool { return !slices.Contains(other.Files, file) }
-			switch {
-			case other.Layer != finding.Layer:
-			case hasAssumptions(other) && hasAssumptions(finding):
-				texts = append(texts, other.Assumptions...)
-			case hasSameTexts(other, finding), other.ID == finding.ID && !slices.ContainsFunc(finding.Files, isFurther):
-				return true
-			}
+	for _, other := range earlier {
+		if other.Layer == finding.Layer {
+			texts = append(texts, other.Assumptions...)
 		}
 	}
 	return assumption.NewRules(texts...).ImpliesAll(finding.Assumptions)
@@ -112,7 +144,7 @@ func hasSameTexts(earlier, current report.Finding) bool {
 	isSame := func(a, b report.Ordering) bool {
 		return describeCall(a.First) == describeCall(b.First) && describeCall(a.Second) == describeCall(b.Second)
 	}
-	return len(earlier.Assumptions) == 0 && earlier.Message != "" && earlier.Message == current.Message &&
+	return len(earlier.Assumptions) == 0 && earlier.Layer == current.Layer && earlier.Message != "" && earlier.Message == current.Message &&
 		(report.IsSameSite(earlier.ID, current.ID) || slices.EqualFunc(earlier.Orderings, current.Orderings, isSame))
 }
 

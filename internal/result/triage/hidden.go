@@ -49,7 +49,7 @@ func explainHiding(finding report.Finding, earlier report.Summary, current repor
 	canContinue := current.Configuration.Engine == classEngine && !current.Configuration.HasCheckerProgram
 	for _, other := range current.Findings {
 		// The search skips an assertion for all files. A finding that earlier has too has not hidden this one there.
-		isSkipped := !isCovered(other, []report.Report{{Summary: earlier}}) &&
+		isSkipped := !isKnownFrom(other, current.Configuration, earlier) &&
 			!hasOtherAssertion(finding, earlier.Configuration, other, current.Configuration)
 		if isHiding(other.ID) || slices.ContainsFunc(other.OtherIDs, isHiding) || sharesPathPattern(finding, other) || isSkipped || !canContinue {
 			return "the check stops at the finding " + other.ID + ", which can hide it"

@@ -51,11 +51,12 @@ func TestCompareBatches(t *testing.T) {
 		addUnexplorable(newReport("tally", report.Complete), report.TallyBudgetReason),
 	}
 	expected := []Cause{
+		{ID: "known", Layer: "application", Change: New, Jobs: []string{"b"}},
 		{ID: "new", Layer: "application", Change: New, Jobs: []string{"b"}},
 		{ID: "partly", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "the job missing is missing", Jobs: []string{"a", "missing"}},
 		{ID: "limited", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "some states were not judged", Jobs: []string{"limited"}},
 		{ID: "stopped", Layer: "application", Change: Undetermined, IsEarlier: true, Reason: "some states were not judged", Jobs: []string{"stopped"}},
-		{ID: "known", Layer: "application", Change: Known, Jobs: []string{"a", "b"}},
+		{ID: "known", Layer: "application", Change: Known, Jobs: []string{"a"}},
 		{ID: "fixed", Layer: "application", Change: Fixed, IsEarlier: true, Jobs: []string{"a"}},
 		{ID: "tally", Layer: "application", Change: Fixed, IsEarlier: true, Jobs: []string{"tally"}},
 	}
@@ -83,6 +84,7 @@ func TestOnlyAControlledExperimentFixesAFinding(t *testing.T) {
 		{"application", "absent one report", func(earlier, _ summary) { earlier.Configuration.Seed = "" }},
 		{"application", changed + "persistence model", func(_, s summary) { s.Configuration.Models = map[string]string{"s0": "posix"} }},
 		{"application", changed + "--sector-size", func(_, s summary) { s.Configuration.SectorSize = 512 }},
+		{"", changed + "check", func(_, s summary) { s.Configuration.AssertionHash = "other" }},
 		{"filesystem", changed + "--contract", func(_, s summary) { s.Configuration.Contract = "close" }},
 		{"application", changed + "check", func(_, s summary) { s.Configuration.AssertionHash = "other" }},
 		{"application", changed + "--engine", func(_, s summary) { s.Configuration.Engine = "explicit" }},

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `--fail-on new` passes a new checkpoint bug if the baseline has any finding of that layer
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) && cd "$work_directory" || { echo "SET-UP FAILURE: mktemp failed"; exit 2; }

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: Bugs of unrelated scripts share a cause ID, so a new bug is `known` and passes `--fail-on new`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The latent finding of one input names the file of an equal input, and which one differs between runs
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
