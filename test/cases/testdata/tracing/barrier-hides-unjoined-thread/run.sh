@@ -10,6 +10,7 @@ command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
 work_directory=$(mktemp -d) && cd "$work_directory" || finish_test 2 "SETUP: mktemp failed"
 trap 'cd / && rm -rf "$work_directory"' EXIT
 export PYTHONDONTWRITEBYTECODE=1
+PATH=$(dirname "$(command -v mpiexec)"):$PATH # Its Python has mpi4py.
 command -v mpiexec >/dev/null && command -v cc >/dev/null && python3 -c 'import mpi4py' || finish_test 2 "SETUP: needs mpiexec, cc and mpi4py"
 # check_program COLLECTIVE JOIN_MODE
 check_program() {
