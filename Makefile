@@ -36,6 +36,7 @@ FAULTS = $(GO) run ./bench/faults local --cores 6 --developers 4
 
 # The workloads s1-000 and s1-025 have restarts.
 test-upgrade:
+	$(TEST) ./cmd/crashcut -rolling-upgrade -run '^TestRollingUpgradeFromTheLatestRelease$$'
 	$(FAULTS) --upgrade --count 40 --workloads 's1-0(00|01|25|26)|sector512|^explicit.*zarr_overwrite'
 
 test-staged:

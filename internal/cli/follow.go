@@ -68,11 +68,11 @@ func (c *connection) followJobs(ctx context.Context, output *reporter, origin jo
 			for _, current := range list.Jobs {
 				observe(current)
 			}
-			printNextCommand(output, report.Incomplete, "to continue the stopped jobs: crashcut resume")
+			c.printNextCommand(output, report.Incomplete, "to continue the stopped jobs: crashcut resume")
 		}
 	}
 	if err != nil {
-		printNextCommand(output, "", "detached; the jobs keep running. To follow them again: crashcut wait")
+		c.printNextCommand(output, "", "detached; the jobs keep running. To follow them again: crashcut wait")
 	}
 	if ctx.Err() != nil {
 		return withExitStatus(exitIncomplete, nil)
@@ -82,15 +82,17 @@ func (c *connection) followJobs(ctx context.Context, output *reporter, origin jo
 
 // printNextCommand prints prefix and the arguments that select the jobs with the given status, or
 // with no status given, those that are not final.
-func printNextCommand(output *reporter, status report.Status, prefix string) {
+func (c *connection) printNextCommand(output *reporter, status report.Status, prefix string) {
 	var arguments string
 	for _, current := range output.getJobs() {
 		switch isSelected := current.Report.Status == status || status == "" && !current.IsFinal(); {
 		case !isSelected || current.Report.JobID == "":
-		case current.Batch != "" && status == "":
+		case current.Batch != "" && status == "" && render.EscapeText(current.Batch) == current.Batch: // An escaped name selects no batch.
 			arguments = " --batch " + render.QuoteArgument(current.Batch)
 			if output.developerFlag != "" {
 				arguments += " --developer " + render.QuoteArgument(output.developerFlag)
+			} else if current.Developer != "" && current.Developer != c.Credential.GetIdentity().Name {
+				arguments += " --developer " + render.QuoteArgument(current.Developer)
 			}
 		default:
 			arguments += " " + current.Report.JobID

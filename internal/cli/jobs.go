@@ -56,7 +56,9 @@ func newJobCommand(use, short string, isSelectionOptional bool, run func(*jobCom
 
 func newStatusCommand() *cobra.Command {
 	c := newJobCommand("status [JOB...]", "List jobs with their status and progress", true, func(c *jobCommand, cluster *connection, _ *reporter) error {
-		list, err := cluster.GetJobs(c.Context(), api.JobQuery{JobSelection: c.selection, OmitFindings: !c.reporting.isJSON, IncludesCosts: true})
+		list, err := cluster.GetJobs(c.Context(), api.JobQuery{
+			JobSelection: c.selection, OmitFindings: !c.reporting.isJSON, IncludesCosts: true, AcceptsReplacedBatch: true,
+		})
 		if err != nil {
 			return err
 		}

@@ -129,6 +129,9 @@ type Result struct {
 	Advice map[string]report.Advice `json:"advice,omitempty"`
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
+	// KeepsOtherUnits postpones that end until the units that do not depend on this one have their results, so that the
+	// final report does not depend on their order. It is false up to engine version 6.
+	KeepsOtherUnits bool `json:"keeps_other_units,omitempty"`
 }
 
 // disagreementPattern matches the errors of audits and of detected nondeterminism. Targets send them only as text.

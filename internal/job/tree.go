@@ -30,6 +30,8 @@ type Tree struct {
 	HasFixUnit bool `json:"has_fix_unit,omitempty"`
 	// FixInputs holds the finished joins with Unit.IsFixInput until then, sorted by payload. It is replaced on each change.
 	FixInputs []Unit `json:"fix_inputs,omitempty"`
+	// PostponedError is the least Error of the results with KeepsOtherUnits. No FinalJoin runs after one.
+	PostponedError string `json:"postponed_error,omitempty"`
 }
 
 // waitingJoin is replaced on each change, so that a clone of its tree stays intact.
@@ -117,7 +119,7 @@ func (t *Tree) replaceUnit(path string, result Result) (addedPaths []string) {
 			return []string{joinPath + "/j"}
 		}
 	}
-	if len(t.Pending) == 0 {
+	if len(t.Pending) == 0 && t.PostponedError == "" {
 		addedPaths, t.FinalJoin = t.addChildren(path, sortInputs(t.FinalJoin.listGroups()...)), nil
 	}
 	return addedPaths
@@ -184,8 +186,12 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 	} else {
 		summary.Merge(result.Summary)
 		summary.ReplaceAdvice(result.Advice)
-		if result.Error != "" {
+		if result.Error != "" && !result.KeepsOtherUnits {
 			return Transition{Status: report.Error, Error: result.Error}
+		} else if result.Error != "" {
+			// The fix unit may have started before the error of a unit that only counts, so only another error prevents it.
+			t.HasFixUnit = t.HasFixUnit || !t.Pending[path].OnlyCounts
+			t.PostponedError, result = cmp.Or(min(t.PostponedError, result.Error), result.Error), Result{Error: result.Error}
 		}
 	}
 	addedPaths := t.CompleteUnit(path, result)
@@ -199,8 +205,16 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 	if len(t.Pending) > 0 {
 		return Transition{AddedPaths: addedPaths, Status: report.Running}
 	}
-	if message := (NestedJob{Summary: *summary}).GetFinalError(); message != "" {
+	if message := (NestedJob{Summary: *summary, Error: t.PostponedError}).GetFinalError(); message != "" {
 		return Transition{Status: report.Error, Error: message}
 	}
 	return Transition{Status: report.Complete}
+}
+
+// GetStatusAfterFailure returns the final status and its cause, for a job of which a unit keeps failing with failure.
+func (t *Tree) GetStatusAfterFailure(failure string) (_ report.Status, cause string) {
+	if t.PostponedError != "" {
+		return report.Error, t.PostponedError
+	}
+	return report.Incomplete, failure
 }

@@ -144,6 +144,8 @@ type JobQuery struct {
 	ProgressWait time.Duration `json:"progress_wait,omitempty"`
 	// IncludesCosts sets Job.Cost.
 	IncludesCosts bool `json:"includes_costs,omitempty"`
+	// AcceptsReplacedBatch selects a batch even if all its jobs are replaced, removed or unlisted. Such a batch has no verdict.
+	AcceptsReplacedBatch bool `json:"accepts_replaced_batch,omitempty"`
 	// OmitFindings leaves Report.Findings empty. Job.FindingCount is still set.
 	OmitFindings bool `json:"omit_findings,omitempty"`
 }

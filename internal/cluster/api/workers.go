@@ -23,6 +23,9 @@ const HeartbeatInterval = time.Second
 // a preemption sooner. Such a worker makes no other call.
 const BusyHeartbeatInterval = HeartbeatInterval / 4
 
+// RotationHeartbeatInterval replaces both after a response with HasShortTurns.
+const RotationHeartbeatInterval = BusyHeartbeatInterval / 5
+
 // QueueTimeout is the time after which a worker returns a unit that still waits for a slot, by no longer listing it.
 const QueueTimeout = 400 * time.Millisecond
 
@@ -113,6 +116,8 @@ type HeartbeatResponse struct {
 	// developer. The worker stops them without calling Fail.
 	Obsolete       []UnitID `json:"obsolete,omitempty"`
 	NeedsInventory bool     `json:"needs_inventory,omitempty"`
+	// HasShortTurns means that many developers take turns on the worker's slots.
+	HasShortTurns bool `json:"has_short_turns,omitempty"`
 	// PeerVersion changes whenever the result of ListPeers does.
 	PeerVersion uint64 `json:"peer_version"`
 	// Coordinators has the addresses of all members.

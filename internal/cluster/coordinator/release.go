@@ -14,6 +14,9 @@ func (s *Server) getRelease() ledger.Release {
 	if release := *s.machine.release.Load(); release.Includes(ledger.OldestRelease) {
 		return release
 	}
+	if s.arePeersUpgraded.Load() { // The jobs that a migration repeats must have the engine of the workers.
+		return s.config.Release
+	}
 	return ledger.OldestRelease
 }
 
@@ -29,20 +32,24 @@ func (s *Server) migrateLedger(ctx context.Context) error {
 // raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release. A new or restored cluster
 // also begins with ledger.OldestRelease. Followers observe their peers too, so that the death of one does not prevent the raise.
 func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
-	if s.getRelease().Includes(s.config.Release) {
+	if s.machine.release.Load().Includes(s.config.Release) {
 		return
 	}
+	s.observePeerReleases(ctx)
+	if !s.arePeersUpgraded.Load() || s.requireLeadership() != nil || s.getRelease().Includes(s.config.Release) {
+		return
+	}
+	if _, err := s.proposeCommand(ctx, ledger.Command{Release: s.config.Release}); err == nil {
+		s.config.Logger.Info("all coordinators are upgraded; the earlier release cannot start again", "release", s.config.Release)
+	}
+}
+
+func (s *Server) observePeerReleases(ctx context.Context) {
 	peers, err := s.describePeers(ctx, s.getStatus().GetAddresses())
 	if slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(s.config.Release) }) {
 		s.arePeersUpgraded.Store(false)
 	} else if err == nil {
 		s.arePeersUpgraded.Store(true)
-	}
-	if !s.arePeersUpgraded.Load() || s.requireLeadership() != nil {
-		return
-	}
-	if _, err := s.proposeCommand(ctx, ledger.Command{Release: s.config.Release}); err == nil {
-		s.config.Logger.Info("all coordinators are upgraded; the earlier release cannot start again", "release", s.config.Release)
 	}
 }
 

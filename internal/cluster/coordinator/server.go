@@ -315,6 +315,9 @@ func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (le
 		return ledger.Effect{}, s.getStartObstacle()
 	}
 	startedAt := time.Now()
+	if !s.machine.release.Load().Includes(ledger.OldestRelease) && !s.arePeersUpgraded.Load() && s.machine.isLeading.Load() {
+		s.observePeerReleases(ctx)
+	}
 	command.Release = cmp.Or(command.Release, s.getRelease())
 	data, err := command.Encode(startedAt)
 	if err != nil {

@@ -26,7 +26,8 @@ type Control struct {
 }
 
 func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effect Effect) {
-	selected, failure := l.selectJobs(control.Request.JobSelection, control.Developer)
+	acceptsReplacedBatch := control.Status != report.Running && l.Includes(Release{EngineVersion: "7"})
+	selected, failure := l.selectJobs(control.Request.JobSelection, control.Developer, acceptsReplacedBatch)
 	if failure != nil {
 		return Effect{Error: failure}
 	}

@@ -13,7 +13,7 @@ import (
 
 // GetJobs answers a query from developer. The result stays valid when the ledger changes.
 func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, error) {
-	selected, failure := l.selectJobs(query.JobSelection, developer)
+	selected, failure := l.selectJobs(query.JobSelection, developer, query.AcceptsReplacedBatch)
 	if failure != nil {
 		return api.JobList{}, failure
 	}
@@ -25,7 +25,7 @@ func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, err
 }
 
 // selectJobs returns each selected job once.
-func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, *api.Error) {
+func (l *Ledger) selectJobs(selection api.JobSelection, caller string, acceptsReplacedBatch bool) ([]*Job, *api.Error) {
 	var selected []*Job
 	isSelected := make(map[*Job]bool, len(selection.JobIDs))
 	for _, id := range selection.JobIDs {
@@ -43,7 +43,7 @@ func (l *Ledger) selectJobs(selection api.JobSelection, caller string) ([]*Job, 
 	owner, isFound := cmp.Or(selection.Developer, caller), false
 	for _, record := range l.Jobs {
 		if (selection.Batch == "" || record.Batch == selection.Batch) && (owner == api.AllDevelopers || record.Developer == owner) {
-			isFound = isFound || record.ReplacedBy == "" // A replaced job can outlast the rest of its batch.
+			isFound = isFound || acceptsReplacedBatch || record.ReplacedBy == "" // A replaced job can outlast the rest of its batch.
 			if !isSelected[record] {
 				selected = append(selected, record)
 			}

@@ -98,6 +98,6 @@ func (l *Ledger) abandonJob(abandon Abandon, now time.Time) Effect {
 	if !l.IsPending(abandon.ID) || record.ResumeCount != abandon.ResumeCount {
 		return Effect{}
 	}
-	l.modifyJob(record, now, func() { record.Status, record.Error = report.Incomplete, abandon.Reason })
+	l.modifyJob(record, now, func() { record.Status, record.Error = record.GetStatusAfterFailure(abandon.Reason) })
 	return Effect{Finished: []*Job{record}}
 }

@@ -119,3 +119,47 @@ func TestLastAttemptWaitsForTheWorkerWithScratchSpace(t *testing.T) {
 	l.requireGrants("c")
 	l.requireGrants("large", id)
 }
+
+func TestUnitsThatNeverFailedRunOnAWorkerAfterItsFirstFailure(t *testing.T) {
+	for _, isOtherLost := range []bool{false, true} {
+		l := newTestLeader(t)
+		root := l.submitJob("ada", "night", 1)
+		l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{ID: root, Result: job.Result{Children: make([]job.Unit, 3)}}})
+		getChild := func(path string) api.UnitID { return api.UnitID{JobID: root.JobID, Path: path} }
+		l.getWorker("other")
+		if l.advanceTime(time.Second); isOtherLost {
+			delete(l.workers, "other")
+		}
+		requireUnit := func(expected ...api.UnitID) {
+			if l.Scheduler.CancelRequest(l.pollUnits("failing", 1)); !slices.Equal(l.workers["failing"].Running, expected) {
+				t.Fatalf("isOtherLost is %t: the worker runs %v, expected %v", isOtherLost, l.workers["failing"].Running, expected)
+			}
+		}
+		for _, path := range []string{"/0", "/1"} {
+			requireUnit(getChild(path))
+			l.failUnit("failing", getChild(path), false)
+			l.advanceTime(2 * workerTimeout)
+		}
+		if isOtherLost {
+			requireUnit(getChild("/2"))
+		} else {
+			requireUnit()
+		}
+	}
+}
+
+func TestErrorDoesNotWaitForAStoppedWorker(t *testing.T) {
+	l := newTestLeader(t)
+	stopped := *l.getWorker("stopped")
+	l.advanceTime(time.Second)
+	delete(l.workers, "stopped")
+	stopped.HasStopped = true
+	_, err := l.Scheduler.RecordHeartbeat(stopped)
+	l.requireNoError(err)
+	id := l.submitJob("ada", "night", 1)
+	l.requireGrants("first", id)
+	l.Scheduler.FailUnit(api.FailRequest{WorkerName: "first", ID: id, HasResultError: true})
+	l.workers["first"].Running = nil
+	l.advanceTime(time.Second)
+	l.requireGrants("first", id)
+}

@@ -32,6 +32,7 @@ func (s *Scheduler) preemptUnits() {
 	s.preemptForInteractiveClass()
 	if s.now >= s.nextPreemptionAt {
 		turn := s.getTurnDuration()
+		s.hasShortTurns = turn < api.BusyHeartbeatInterval
 		s.rebalanceChildren(&s.root, s.listLeases(turn), turn)
 	}
 }
@@ -39,16 +40,21 @@ func (s *Scheduler) preemptUnits() {
 // getTurnDuration divides rotationPeriod among the developers who wait without a slot, as a time-sharing kernel does.
 // Each turn also lasts until its worker's next heartbeat.
 func (s *Scheduler) getTurnDuration() time.Duration {
-	waitingCount, slotCount := 0, max(1, s.root.leaseCount)
-	for _, class := range s.root.children {
+	turnCount := 1
+	for _, class := range s.root.children { // Developers take turns only on the slots of their class.
+		waitingCount, slotCount := 0, max(1, class.leaseCount)
 		for _, developer := range class.children {
 			if developer.leaseCount == 0 && developer.readyJobCount > 0 {
 				waitingCount++
 			}
 		}
+		turnCount = max(turnCount, (waitingCount+slotCount-1)/slotCount)
 	}
-	turnCount := max(1, (waitingCount+slotCount-1)/slotCount)
-	return min(max(rotationPeriod/time.Duration(turnCount)-api.BusyHeartbeatInterval, api.BusyHeartbeatInterval), preemptionAge)
+	period := rotationPeriod / time.Duration(turnCount)
+	if period < 2*api.BusyHeartbeatInterval {
+		return max(period-api.BusyHeartbeatInterval, api.RotationHeartbeatInterval)
+	}
+	return min(period-api.BusyHeartbeatInterval, preemptionAge)
 }
 
 // listLeases returns the leases that have reached minimumAge, youngest first.

@@ -65,7 +65,7 @@ func (s *Scheduler) RecordHeartbeat(state api.WorkerState) (api.HeartbeatRespons
 	s.updateIdleness(w)
 	s.releaseLeases(w, func(l *lease) bool { return s.now-l.renewedAt > renewalTimeout })
 	s.dispatchUnits()
-	return api.HeartbeatResponse{Obsolete: obsolete, NeedsInventory: !w.hasInventory, PeerVersion: s.peerVersion}, nil
+	return api.HeartbeatResponse{Obsolete: obsolete, NeedsInventory: !w.hasInventory, PeerVersion: s.peerVersion, HasShortTurns: s.hasShortTurns && w.awaitsCommitsUntil > s.now}, nil
 }
 
 // updateWorker registers or refreshes a worker, and returns the units that it must stop.

@@ -99,7 +99,11 @@ func (w *worker) sendHeartbeats(ctx context.Context) {
 		default:
 		}
 		w.peersChanged <- response.PeerVersion
-		w.waitForHeartbeat(ctx, startedAt)
+		if response.HasShortTurns {
+			waitForDuration(ctx, api.RotationHeartbeatInterval)
+		} else {
+			w.waitForHeartbeat(ctx, startedAt)
+		}
 	}
 }
 

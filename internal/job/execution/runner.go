@@ -63,7 +63,10 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 		// A retryable error counts only if it recurs without the memory of earlier units.
 		hasError := result.Error != "" && result.HasRetryableError() || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
 		if !hasError || !environment.hasReusedProcess.Load() {
-			return result.ApplyLimits(), err
+			result = result.ApplyLimits()
+			// An error of a suite usually recurs in each of its thousands of units.
+			result.KeepsOtherUnits = result.Error != "" && !job.IsDisagreement(result.Error) && spec.Options.Suite == ""
+			return result, err
 		}
 	}
 }

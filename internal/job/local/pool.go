@@ -188,7 +188,7 @@ func (p *Pool) commitResult(state *jobState, path string, result job.Result, err
 		return
 	}
 	if state.pendingCount == 0 && !state.report.Status.IsFinal() {
-		state.report.Status, state.report.Error = report.Incomplete, state.failure
+		state.report.Status, state.report.Error = state.tree.GetStatusAfterFailure(state.failure)
 	}
 	if state.report.Status.IsFinal() {
 		state.cancel()

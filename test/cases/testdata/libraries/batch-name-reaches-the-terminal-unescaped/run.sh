@@ -1,7 +1,6 @@
 #!/bin/sh
 # Bug: An interrupted `wait` prints another developer's batch name with its control characters
 # requires: python3
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 WORK_DIRECTORY=$(mktemp -d) || exit 2
