@@ -72,7 +72,7 @@ To replace a dead machine, start a coordinator with an empty directory and --rep
 	flags.IntVar(&config.Limits.DeveloperJobCount, "maximum-developer-jobs", defaults.DeveloperJobCount, "the same for the `N` jobs of one developer")
 	flags.IntVar(&config.Limits.PendingUnitCount, "maximum-pending-units", defaults.PendingUnitCount, "refuse new jobs while `N` work units are pending")
 	flags.IntVar(&config.Limits.RetainedJobCount, "maximum-retained-jobs", defaults.RetainedJobCount, "refuse new jobs while `N` are stored, finished or not")
-	flags.Int64Var(&config.LedgerBytes, "maximum-ledger-bytes", coordinator.DefaultLedgerBytes, "keep the stored jobs within `N` bytes, and one developer's within a sixth")
+	flags.Int64Var(&config.LedgerBytes, "maximum-ledger-bytes", coordinator.DefaultLedgerBytes, "keep the stored jobs within `N` bytes, and one developer's large ones within a sixth")
 	flags.Int64Var(&config.MinimumFreeBytes, "minimum-free-bytes", blobstore.DefaultMinimumFreeBytes, "refuse new jobs while the disk has fewer than `N` bytes free")
 	flags.IntVar(&config.SnapshotThreshold, "snapshot-threshold", coordinator.DefaultSnapshotThreshold, "replace the log with a snapshot when it has grown by `N` bytes")
 	flags.DurationVar(&config.Retention, "retention", coordinator.DefaultRetention, "how long a finished job and its blobs are kept")

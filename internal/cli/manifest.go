@@ -20,6 +20,8 @@ type manifestBuilder struct {
 	preparer input.Preparer
 	// root is the absolute value of --root, or empty.
 	workingDirectory, root, contract string
+	// formerEntries follow Entries as far as the manifest has room.
+	formerEntries []api.Entry
 }
 
 func newManifestBuilder(ctx context.Context, preparer input.Preparer, root string, arguments []string) (*manifestBuilder, error) {
@@ -60,6 +62,23 @@ func (b *manifestBuilder) newEntry(source input.Source, failure error) api.Entry
 		entry.Error = fmt.Sprintf("%.200s", strings.TrimPrefix(failure.Error(), source.Path+": "))
 	}
 	return entry
+}
+
+// removeFaultsEntries clears the entries that engine version 6 has made for source with these flags. Their keys have the text
+// of --faults after the contract. traceContract is that of the job, if source is a trace.
+func (b *manifestBuilder) removeFaultsEntries(source input.Source, traceContract string) {
+	faults := b.preparer.Options.Faults
+	if faults == "" {
+		return
+	}
+	entry := b.newEntry(source, nil)
+	entry.Settings, _ = b.preparer.HashFlagSettings(source, b.contract+faults)
+	if b.formerEntries = append(b.formerEntries, entry); source.IsTrace() {
+		var err error
+		if entry.Settings, err = input.HashRecordedSettings(source.Path, traceContract+faults); err == nil {
+			b.formerEntries = append(b.formerEntries, entry)
+		}
+	}
 }
 
 // addPath adds the entries of an argument or a file that gives no source. failure is nil if it needs no job.

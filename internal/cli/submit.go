@@ -178,7 +178,7 @@ func (s *sourceSubmitter) prepareJob(ctx context.Context, source input.Source) (
 	if err == nil && s.manifest != nil {
 		submission.Entry = s.manifest.newEntry(source, nil)
 		if source.IsTrace() {
-			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract+prepared.Spec.Options.Faults)
+			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract)
 		}
 	}
 	return submit.Job{
@@ -209,12 +209,15 @@ func (s *sourceSubmitter) commitManifest(ctx context.Context, jobs []submit.Job,
 		if failures[index] != nil || source.IsTrace() {
 			s.manifest.Entries = append(s.manifest.Entries, s.manifest.newEntry(source, failures[index]))
 		}
+		s.manifest.removeFaultsEntries(source, jobs[index].Spec.Options.Contract)
 		if failures[index] != nil {
 			s.reportFailure(index, failures[index])
 		} else {
 			s.manifest.Jobs, indexes = append(s.manifest.Jobs, jobs[index]), append(indexes, index)
 		}
 	}
+	freeCount := max(0, api.MaximumManifestSize-len(s.manifest.Entries))
+	s.manifest.Entries = append(s.manifest.Entries, s.manifest.formerEntries[:min(len(s.manifest.formerEntries), freeCount)]...)
 	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptedCommitTimeout, cancel) })()

@@ -20,7 +20,6 @@ func (p Preparer) GetContract(ctx context.Context) string {
 // the file, so an invalid input has the same result as its correction.
 func (p Preparer) HashFlagSettings(source Source, contract string) (withContract, withoutContract digest.Hash) {
 	metadataModel, storageModel := cmp.Or(p.Disks.MetadataModel, p.Disks.Model), cmp.Or(p.Disks.StorageModel, p.Disks.Model)
-	contract += p.Options.Faults
 	var settings []any
 	if source.Suite != "" {
 		settings = []any{metadataModel, storageModel} // A suite varies the models that are not set.

@@ -75,21 +75,30 @@ func Save(
 	return summary, err
 }
 
-// failureTimes has the time of each blob's first failed download.
-type failureTimes map[digest.Hash]time.Time
+// failureTimes has the failed downloads of each blob.
+type failureTimes map[digest.Hash]blobFailure
+
+type blobFailure struct {
+	firstTime time.Time
+	// wasNotFound describes the latest failure. A blob that was only unreachable may have been collected since.
+	wasNotFound bool
+}
 
 // recordFailures needs no retry if each of failures is a lost blob: one that is still live, and again on no node.
 func (f failureTimes) recordFailures(failures map[digest.Hash]error, timeout time.Duration) (needsRetry bool, _ error) {
 	for hash, err := range failures {
-		firstTime, hasFailedBefore := f[hash]
+		previous, hasFailedBefore := f[hash]
+		if !hasFailedBefore {
+			previous.firstTime = time.Now()
+		}
+		isNotFound := errors.Is(err, blobstore.ErrNotFound)
+		f[hash] = blobFailure{previous.firstTime, isNotFound}
 		_, isLocal := errors.AsType[*fs.PathError](err)
 		switch {
-		case hasFailedBefore && errors.Is(err, blobstore.ErrNotFound):
+		case isNotFound && previous.wasNotFound:
 			continue
-		case isLocal || hasFailedBefore && time.Since(firstTime) > timeout:
+		case isLocal || !isNotFound && hasFailedBefore && time.Since(previous.firstTime) > timeout:
 			return false, fmt.Errorf("copy blob %s: %w", hash, err)
-		case !hasFailedBefore:
-			f[hash] = time.Now()
 		}
 		needsRetry = true
 	}

@@ -116,7 +116,8 @@ func describeNode(address string, state api.NodeState, statuses map[string]api.B
 
 func (s *Server) drainWorker(ctx context.Context, request api.DrainRequest) (api.Empty, error) {
 	err := s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
-		if !current.HasWorker(request.WorkerName) && !committed.Draining[request.WorkerName] && request.IsDraining {
+		_, isListed := committed.Workers[request.WorkerName] // A new leader may not have heard from it yet.
+		if !isListed && !current.HasWorker(request.WorkerName) && !committed.Draining[request.WorkerName] && request.IsDraining {
 			return api.NewError(api.NotFound, "no live worker is named %.100q", request.WorkerName)
 		}
 		return nil
@@ -132,6 +133,9 @@ func (s *Server) drainWorker(ctx context.Context, request api.DrainRequest) (api
 }
 
 func (s *Server) revokeCredentials(ctx context.Context, request api.RevokeRequest) (api.Empty, error) {
+	if err := s.requireLeadership(); err != nil {
+		return api.Empty{}, err
+	}
 	keys := map[string]bool{}
 	for _, key := range request.Keys {
 		if key == "" || len(key) > api.MaximumNameLength {

@@ -47,6 +47,9 @@ func (t *peerTransport) getTransport() *multiplex.Transport {
 
 // RoundTrip implements http.RoundTripper.
 func (t *peerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == getLedgerCopy.getMethod().GetPath() { // Its response can outlast the timeouts of a multiplexed connection.
+		return t.getTransport().RoundTripOrdinarily(request)
+	}
 	return t.getTransport().RoundTrip(request)
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// DefaultLedgerBytes keeps a snapshot within one envelope.
 	DefaultLedgerBytes = 1 << 30
-	// developerShareDivisor divides Config.LedgerBytes into the limit of one developer.
+	// developerShareDivisor divides Config.LedgerBytes into the limit of one developer's ledger.Sizes.Excess.
 	developerShareDivisor = 6
 	// measurementLifetime is how long a refusal may rest on one measurement, although retention has freed space.
 	measurementLifetime = 5 * time.Second
@@ -28,8 +28,7 @@ type ledgerQuota struct {
 	growthBytes atomic.Int64
 
 	mutex      sync.Mutex
-	sizes      map[string]int64
-	totalBytes int64
+	sizes      ledger.Sizes
 	measuredAt time.Time
 }
 
@@ -40,21 +39,18 @@ func (s *Server) reserveBytes(developer string, byteCount, percentage int64) err
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
 	getExcess := func(addedBytes int64) error {
-		const format = "the jobs of %s would have %d MiB in the ledger, limit is %d MiB; they keep that space until the end of their retention"
-		if size := quota.sizes[developer] + addedBytes; size > developerLimit {
-			return fmt.Errorf(format, fmt.Sprintf("developer %q", developer), size>>20, developerLimit>>20)
-		} else if size := quota.totalBytes + addedBytes; size > totalLimit {
-			return fmt.Errorf(format, "all developers", size>>20, totalLimit>>20)
+		const format = "the %s would have %d MiB in the ledger, limit is %d MiB; they keep that space until the end of their retention"
+		if size := quota.sizes.Excess[developer] + addedBytes; size > developerLimit {
+			return fmt.Errorf(format, fmt.Sprintf("batches and large jobs of developer %q", developer), size>>20, developerLimit>>20)
+		} else if size := quota.sizes.Total + addedBytes; size > totalLimit {
+			return fmt.Errorf(format, "jobs of all developers", size>>20, totalLimit>>20)
 		}
 		return nil
 	}
 	// The growth is that of all developers, so only a recent measurement can refuse one. Between two, a little may pass the limit.
 	if growthBytes := quota.growthBytes.Load(); getExcess(growthBytes+byteCount) != nil &&
 		(growthBytes > developerLimit/16 || time.Since(quota.measuredAt) > measurementLifetime) {
-		quota.sizes, quota.totalBytes = readLedger(s.machine, (*ledger.Ledger).CaptureSizes)(), 0
-		for _, size := range quota.sizes {
-			quota.totalBytes += size
-		}
+		quota.sizes = readLedger(s.machine, (*ledger.Ledger).CaptureSizes)()
 		quota.growthBytes.Add(-growthBytes)
 		quota.measuredAt = time.Now()
 	}

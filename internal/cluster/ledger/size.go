@@ -10,6 +10,9 @@ import (
 // recordOverheadBytes covers the fields that a job and its entry have in addition to those of their submission.
 const recordOverheadBytes = 1024
 
+// ordinaryJobBytes exceeds the size of most finished jobs, whose number has its own limit.
+const ordinaryJobBytes = 12 << 10
+
 // UnmarshalCBOR truncates the texts that engine version 6 has stored, one job at a time, so that they never fill the memory.
 func (j *Job) UnmarshalCBOR(data []byte) error {
 	type storedJob Job
@@ -20,17 +23,28 @@ func (j *Job) UnmarshalCBOR(data []byte) error {
 	return err
 }
 
-// CaptureSizes returns a function that returns the encoded bytes of each developer's present jobs and batches. It may run
-// concurrently with Apply.
-func (l *Ledger) CaptureSizes() func() map[string]int64 {
+// Sizes has the encoded bytes of the jobs and batches.
+type Sizes struct {
+	Total int64
+	// Excess has, by developer, the bytes of their batches and those of each job beyond ordinaryJobBytes.
+	Excess map[string]int64
+}
+
+// CaptureSizes returns a function that measures the present state. It may run concurrently with Apply.
+func (l *Ledger) CaptureSizes() func() Sizes {
 	captured := l.cloneState()
-	return func() map[string]int64 {
-		sizes := map[string]int64{}
+	return func() Sizes {
+		sizes := Sizes{Excess: map[string]int64{}}
+		addRecord := func(developer string, record any, allowance int64) {
+			size := int64(len(codec.MustMarshal(record)))
+			sizes.Total += size
+			sizes.Excess[developer] += max(size-allowance, 0)
+		}
 		for _, record := range captured.Jobs {
-			sizes[record.Developer] += int64(len(codec.MustMarshal(record)))
+			addRecord(record.Developer, record, ordinaryJobBytes)
 		}
 		for _, b := range captured.Batches {
-			sizes[b.Developer] += int64(len(codec.MustMarshal(b)))
+			addRecord(b.Developer, b, 0)
 		}
 		return sizes
 	}

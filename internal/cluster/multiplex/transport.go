@@ -72,6 +72,11 @@ func (t *Transport) CloseIdleConnections() {
 	}
 }
 
+// RoundTripOrdinarily is RoundTrip without multiplexing.
+func (t *Transport) RoundTripOrdinarily(request *http.Request) (*http.Response, error) {
+	return t.ordinary.RoundTrip(request)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPost || request.ContentLength <= 0 || request.ContentLength > t.RequestLimit {
