@@ -25,6 +25,9 @@ const (
 	patchHeaderBytes = len(patchMagic) + len(digest.Hash{})
 	// maximumLoadedBaseCount bounds the bases in memory.
 	maximumLoadedBaseCount = 3
+	// maximumConcurrentProgramCount bounds the conversions to patches, and the loads of bases. A few kB can expand to
+	// delta.MaximumPatchedBytes in each.
+	maximumConcurrentProgramCount = 2
 )
 
 // baseGetter returns the base with a hash.
@@ -39,6 +42,8 @@ type baseSet struct {
 	// installedPaths has the files that may be bases, the most similar to a target first.
 	installedPaths []string
 	loads          singleflight.Group
+	// loadSlots is created by the first load.
+	loadSlots chan struct{}
 
 	mutex  sync.Mutex
 	loaded map[digest.Hash]*delta.Base
@@ -67,10 +72,15 @@ func (s *baseSet) getBase(hash digest.Hash, readContent func() ([]byte, error)) 
 	base, err, _ := s.loads.Do(string(hash[:]), func() (any, error) {
 		s.mutex.Lock()
 		base := s.loaded[hash]
+		if s.loadSlots == nil {
+			s.loadSlots = make(chan struct{}, maximumConcurrentProgramCount)
+		}
 		s.mutex.Unlock()
 		if base != nil {
 			return base, nil
 		}
+		s.loadSlots <- struct{}{}
+		defer func() { <-s.loadSlots }()
 		content, err := s.readInstalledBase(hash)
 		if err != nil {
 			content, err = readContent()

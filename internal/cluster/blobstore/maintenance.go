@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -109,7 +110,11 @@ func (s *Service) maintainCopies(ctx context.Context) error {
 	}
 	if maximumAge == 0 {
 		// An idle node writes nothing else that would reveal a read-only or stalled disk. checkReadiness reports a full one.
-		if err := s.store.checkWrite(); err != nil && s.CheckFreeSpace() == nil {
+		err := checkWrite(filepath.Join(s.store.directory, temporaryDirectoryName))
+		if err == nil && s.config.CheckLedger != nil && s.config.CheckLedger() == nil && s.config.LedgerDirectory != "" {
+			err = checkWrite(s.config.LedgerDirectory)
+		}
+		if err != nil && s.CheckFreeSpace() == nil {
 			failures = append(failures, err)
 		}
 	}

@@ -47,6 +47,8 @@ type ServiceConfig struct {
 	GetRevokedKeys func() map[string]bool
 	// CheckLedger, unless nil, returns an error if the node's ledger would not outlast a restart.
 	CheckLedger func() error
+	// LedgerDirectory, unless empty, may be on another disk, which a verification also writes to.
+	LedgerDirectory string
 	// MinimumFreeBytes is the free space below which developers' uploads are refused. Blobs of
 	// accepted jobs may use half of it; the other half is left for the ledger.
 	MinimumFreeBytes int64
@@ -100,7 +102,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s := &Service{config: config, client: NewClient(config.Credential), mux: http.NewServeMux(),
 		verificationRequests: make(chan struct{}, 1),
 		tracker:              tracker{sources: map[digest.Hash][]source{}},
-		inlineStoreSlots:     semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentBlobs)}
+		inlineStoreSlots:     semaphore.NewWeighted(maximumInlineStoreCount), conversionSlots: semaphore.NewWeighted(maximumConcurrentProgramCount)}
 	_, err := checkOwner(config.Directory, config.Credential.GetClusterID())
 	if err != nil {
 		return nil, err

@@ -151,9 +151,9 @@ func checkDiskStatus(status *syscall.Statfs_t, requiredBytes int64) error {
 	return nil
 }
 
-// checkWrite writes, syncs and removes a file. It blocks while the disk is stalled.
-func (s *store) checkWrite() error {
-	file, err := os.CreateTemp(filepath.Join(s.directory, temporaryDirectoryName), "")
+// checkWrite writes, syncs and removes a file in directory. It blocks while the disk is stalled.
+func checkWrite(directory string) error {
+	file, err := os.Create(filepath.Join(directory, "write-probe"))
 	if err != nil {
 		return err
 	}

@@ -238,6 +238,7 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 		ObserveBuild:     s.prefetchBuild,
 		GetRevokedKeys:   func() map[string]bool { return *s.machine.revokedKeys.Load() },
 		CheckLedger:      disk.CheckFiles,
+		LedgerDirectory:  filepath.Join(config.DataDirectory, backup.LedgerDirectoryName),
 		MinimumFreeBytes: config.MinimumFreeBytes,
 		GracePeriod:      config.BlobGracePeriod,
 		Logger:           config.Logger,

@@ -4,8 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/sdk/pattern"
 )
@@ -25,8 +24,9 @@ type payloadDecoder struct {
 	patterns pattern.Cache
 }
 
-// assembledPayloads holds the payloads that have several segments, by hashSegments.
-var assembledPayloads heap.WeakCache[xxh3.Uint128]
+// assembledPayloads holds the payloads that have several segments, by hashSegments. The traces of different developers
+// share it, so the hash must resist collisions.
+var assembledPayloads heap.WeakCache[digest.Hash]
 
 func (d *payloadDecoder) decodePayloads(r *reader, t *Trace) {
 	codeExtents(r, &d.extents)
@@ -101,20 +101,19 @@ func (d *payloadDecoder) getSegment(element segment) []byte {
 }
 
 // hashSegments returns a key that determines the bytes of checked segments, in any trace.
-func (d *payloadDecoder) hashSegments(segments []segment) xxh3.Uint128 {
+func (d *payloadDecoder) hashSegments(segments []segment) digest.Hash {
 	var description []byte
 	for _, element := range segments {
-		var content xxh3.Uint128
+		description = binary.LittleEndian.AppendUint64(append(description, byte(element.source)), uint64(element.length))
 		if element.source == extentSource {
-			content = xxh3.Uint128{Hi: d.extents[element.index].counter, Lo: uint64(element.offset)}
+			description = binary.LittleEndian.AppendUint64(description, d.extents[element.index].counter)
+			description = binary.LittleEndian.AppendUint64(description, uint64(element.offset))
 		} else {
-			content = xxh3.Hash128(d.getSegment(element))
-		}
-		for _, value := range [...]uint64{uint64(element.source), uint64(element.length), content.Hi, content.Lo} {
-			description = binary.LittleEndian.AppendUint64(description, value)
+			content := digest.HashBytes(d.getSegment(element))
+			description = append(description, content[:]...)
 		}
 	}
-	return xxh3.Hash128(description)
+	return digest.HashBytes(description)
 }
 
 // assembleSegments returns the concatenation of checked segments, which has length bytes.
