@@ -64,8 +64,9 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 		hasError := result.Error != "" && result.HasRetryableError() || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
 		if !hasError || !environment.hasReusedProcess.Load() {
 			result = result.ApplyLimits()
-			// An error of a suite usually recurs in each of its thousands of units.
-			result.KeepsOtherUnits = result.Error != "" && !job.IsDisagreement(result.Error) && spec.Options.Suite == ""
+			// An error of a suite usually recurs in each of its thousands of units, and an invalid script has no report.
+			result.KeepsOtherUnits = result.Error != "" && !job.IsDisagreement(result.Error) && spec.Options.Suite == "" &&
+				!result.Summary.HasInvalidScript()
 			return result, err
 		}
 	}
