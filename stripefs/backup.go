@@ -35,7 +35,7 @@ type replicatedState struct {
 	// storageBoots is keyed by the server, and the chunk accesses of each file by their index in the log.
 	storageBoots                table[struct{}, int, bootRecord]
 	unsyncedChanges, lostWrites table[ID, uint64, chunkAccess]
-	// repairCounts holds the number of changes to each file that have replaced a lost write.
+	// repairCounts holds the number of changes to each file that have replaced a lost write, or cut off an unfinished one.
 	repairCounts table[struct{}, ID, uint64]
 	progress     table[struct{}, int, progress]
 }

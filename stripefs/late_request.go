@@ -17,7 +17,8 @@ var lastPossibleReply = stamp{Boot: math.MaxUint64}
 
 // conflictTracker needs no backup, because a restart closes the connections that could deliver a late request.
 type conflictTracker struct {
-	replyCount uint64
+	// conflictCount is the Index of responseEnvelope.Stamp. A read leaves it unchanged, so that equal polls get equal replies.
+	conflictCount uint64
 	// conflictStamps has the reply to the last request that conflicts with a local path, a fence or the write of a client.
 	// No earlier entry that has been dropped is after droppedStamp.
 	conflictStamps map[string]stamp
@@ -25,7 +26,7 @@ type conflictTracker struct {
 }
 
 func (s *restartableServer) getReplyStamp() stamp {
-	return stamp{Boot: s.record.Boot, Index: s.replyCount}
+	return stamp{Boot: s.record.Boot, Index: s.conflictCount}
 }
 
 func (s *restartableServer) noteConflicts(keys ...string) {
@@ -36,6 +37,7 @@ func (s *restartableServer) noteConflicts(keys ...string) {
 		s.droppedStamp = s.getReplyStamp()
 	}
 	for _, key := range keys {
+		s.conflictCount++
 		s.conflictStamps[key] = s.getReplyStamp()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -131,6 +132,36 @@ func TestReadThatOverlapsRewriteReturnsNoLostBytes(t *testing.T) {
 		remainingCount = exchangeIndex
 		if data, err := reader.ReadAll(file, 0, -1); !errors.Is(err, syscall.EIO) && !bytes.Equal(data, bytes.Repeat([]byte{1}, 100)) {
 			t.Errorf("rewrite before exchange %d: the read returned %v and %v, expected the data or EIO", exchangeIndex, data, err)
+		}
+	}
+}
+
+// newKilledClient returns a client that dies when *remainingCount of its exchanges have run, and leaves that negative.
+func (c *faultyCluster) newKilledClient(remainingCount *int) *stripefs.Client {
+	return c.newInterceptedClient(func([]wire.Request) error {
+		if *remainingCount--; *remainingCount < 0 {
+			return errKilled
+		}
+		return nil
+	})
+}
+
+func TestGrowingTruncateShowsNoBytesOfKilledWriter(t *testing.T) {
+	t.Parallel()
+	for killIndex, truncateCount := 0, -1; truncateCount < 0; killIndex++ {
+		cluster, writeCount := startFaultyCluster(t, stripefs.DefaultModel), math.MaxInt
+		writer, reader := cluster.newKilledClient(&writeCount), stripefs.NewClient(cluster)
+		runCalls(t, writer, newCreateCall("/file"))
+		file := testutil.RequireValue(reader.LookupPath("/file"))(t)
+		writeCount, truncateCount = 3, killIndex // The announcement, its backup and the data.
+		requireError(t, writer.Write(file, []byte("dead"), 0), errKilled.Error())
+		if !testutil.RequireValue(reader.HasStripeDataFrom(file, 0, 0))(t) {
+			t.Fatal("the write has left no bytes beyond the size")
+		}
+		testutil.RequireValue(reader.GetSize(file))(t)
+		_ = cluster.newKilledClient(&truncateCount).Truncate(file, 100)
+		if data := testutil.RequireValue(reader.ReadAll(file, 0, -1))(t); !bytes.Equal(data, make([]byte, len(data))) {
+			t.Errorf("kill %d: the hole has %q, expected zeros", killIndex, data)
 		}
 	}
 }

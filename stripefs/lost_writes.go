@@ -117,7 +117,7 @@ func (s *restartableServer) applyAccesses(in *request, accesses []chunkAccess) e
 			replaced := takeChanges(&s.lostWrites, in.ID, access.overlapsChange)
 			addRemainders(&s.lostWrites, in.ID, replaced, access)
 			if len(replaced) > 0 {
-				s.repairCounts.setValue(noGroup, in.ID, s.repairCounts.groups[noGroup][in.ID]+1)
+				s.countRepair(in.ID)
 			}
 			s.recordProgress(access.Server, progress{ActiveBoot: access.Stamp.Boot, Durable: access.Durable})
 			if access.ReplacesLoss = len(replaced) > 0; access.Stamp != (stamp{}) {
@@ -136,8 +136,12 @@ func (s *restartableServer) applyAccesses(in *request, accesses []chunkAccess) e
 	return nil
 }
 
-// addRepairCount makes a client repeat a read that overlaps the replacement of a lost write, because it may have read
-// the lost bytes first. It reports whether it has changed out.
+func (s *restartableServer) countRepair(file ID) {
+	s.repairCounts.setValue(noGroup, file, s.repairCounts.groups[noGroup][file]+1)
+}
+
+// addRepairCount makes a client repeat a read that overlaps a repair, because it may have read the wrong bytes
+// first. It reports whether it has changed out.
 func (s *restartableServer) addRepairCount(in *request, out *response) (hasChanged bool) {
 	count := s.repairCounts.groups[noGroup][in.ID]
 	if in.Operation != opGetSize || count == 0 {

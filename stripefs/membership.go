@@ -91,7 +91,13 @@ func StartProcess(
 		return nil, nil, err
 	}
 	m.server.flushDelay = flushDelay
-	return m.handleMessage, func() error { return RunWithReserves(m.server.stopCleanly, local) }, nil
+	return m.handleMessage, func() error {
+		err := RunWithReserves(m.server.stopCleanly, local)
+		if m.server.isActive {
+			m.server.allocateReserve() // Other programs could take the space before the next start.
+		}
+		return err
+	}, nil
 }
 
 func startMember(server int, local disk.Disk, host wire.Host, model, newClusterID string) (*member, error) {

@@ -1,6 +1,7 @@
 package stripefs_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -140,5 +141,34 @@ func TestEarlierCopyOfDiskIsRefused(t *testing.T) {
 			cluster.restartServer(server, false)
 			requireDurableTree(t, cluster, expected, "own disk")
 		}
+	}
+}
+
+func TestCopyWithoutRecordOfItsAgeIsRefused(t *testing.T) {
+	t.Parallel()
+	for description, needsRecovery := range map[string]bool{
+		"a snapshot from after the last activation and flush of a server is accepted": false,
+		"recover accepts an earlier copy of a directory without an error":             true,
+	} {
+		t.Run(description, func(t *testing.T) {
+			t.Parallel()
+			const server = stripefs.MetadataServerCount
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			if needsRecovery {
+				cluster.restartCleanly(server)
+			}
+			earlier, client := *cluster.disks[server], stripefs.NewClient(cluster)
+			file := testutil.RequireValue(client.Create("/file", stripefs.GetDefaultLayout()))(t).Entry
+			runCalls(t, client, newSyncedWriteCall("/file", 0, 1<<20))
+			cluster.disks[server] = &earlier
+			if cluster.restartServer(server, false); needsRecovery {
+				cluster.recoverDisks()
+			}
+			var violation error
+			if data, err := stripefs.NewClient(cluster).ReadAll(file, 0, -1); err == nil && bytes.Contains(data, []byte{0}) {
+				violation = errors.New("the synced file reads as zeros, expected an error")
+			}
+			testutil.ExpectKnownBug(t, description, violation)
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package stripefs
 
 import (
+	"slices"
 	"syscall"
 	"time"
 )
@@ -120,4 +121,18 @@ func (s *restartableServer) releaseLease(write *announcedWrite, in *request, out
 	if write != nil && (hasSetSize || syscall.Errno(out.Errno) == syscall.ESTALE) {
 		s.leases.deleteValue(write.File.ID, write.Key)
 	}
+}
+
+// mayReadUntrimmedBytes reports whether in ends a read during a truncate, whose size may cover the bytes of an unfinished write.
+func (s *restartableServer) mayReadUntrimmedBytes(envelope *requestEnvelope, in *request) bool {
+	isRead := func(access chunkAccess) bool { return access.Kind == readAccess && access.Chunk == in.ID }
+	if in.Operation != opGetSize || len(s.leases.groups[in.ID]) == 0 || !slices.ContainsFunc(envelope.Accesses, isRead) {
+		return false
+	}
+	for _, holder := range s.lockHolders.groups[noGroup] {
+		if holder.Attempt.Call.File.ID == in.ID {
+			return true
+		}
+	}
+	return false
 }

@@ -125,3 +125,31 @@ func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
 		t.Errorf("the first request of rank 1 returned %v, expected EIO", err)
 	}
 }
+
+func TestRankOfEarlierJobIsRefusedAfterRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) (err error) {
+		session := stripefs.NewSession(rank)
+		if rank.GetIndex() == 0 {
+			err = session.Mkdir("/unsynced")
+			cluster.killServers()
+			runStripefs(t, "recover", cluster.directory)
+			for server := range stripefs.ServerCount {
+				err = errors.Join(err, cluster.startServer(server))
+			}
+		}
+		const value = "\xfd\x01\xf6 begins like an envelope"
+		values, gatherErr := session.AllGather("values", []byte(value))
+		if err = errors.Join(err, gatherErr); err == nil && (string(values[0]) != value || string(values[1]) != value) {
+			t.Errorf("AllGather returned %q, expected %q twice", values, value)
+		}
+		if rank.GetIndex() == 1 && err == nil {
+			err = session.SyncDirectory("/")
+		}
+		return err
+	}})
+	if !errors.Is(err, syscall.ESHUTDOWN) {
+		t.Errorf("the first call of rank 1 returned %v, expected ESHUTDOWN", err)
+	}
+}
