@@ -24,8 +24,16 @@ func (h *history) describeRestart(loaded *workload.Script) check.Restart {
 		rank := h.newLocalRank(view.Context)
 		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil))
 	}
+	// A restart that names a changing method is not started, because each of its branches could end at that call. That gives no pass.
+	namesChangingMethod := loaded.MayUseName(workload.RestartName, workload.ChangingMethodNames...)
+	interpretReadOnly := func(view fsview.View) error {
+		if namesChangingMethod {
+			return &task.LimitError{Reason: fsview.NeedsServersReason}
+		}
+		return describeRestartError(workload.RunReadOnlyRestart(function, argumentLists, view))
+	}
 	return check.Restart{
-		Function: function, ArgumentLists: argumentLists,
+		Function: function, ArgumentLists: argumentLists, InterpretReadOnly: interpretReadOnly,
 		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, SaveCheckpoint: saveSimulatedCheckpoint,
 	}
 }

@@ -32,6 +32,14 @@ const nanosecondsPerRestartStep = 33
 func RunRestart(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
 ) error {
+	return runRestartWith(nil, function, argumentLists, session, view, checksums)
+}
+
+// runRestartWith is RunRestart with replacements for some methods of io.
+func runRestartWith(
+	replacements starlark.StringDict,
+	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+) error {
 	state := new(jobState)
 	live := liveReader{client: session.GetClient()}
 	var reader restartReader = live
@@ -45,6 +53,7 @@ func RunRestart(
 	maps.Copy(methods, script.NewChecksumMethods(checksums))
 	holds := map[string]script.Method[restartReader]{"holds": callHolds}
 	maps.Copy(methods, script.NewMethods(holds, func(*starlark.Thread) restartReader { return reader }))
+	maps.Copy(methods, replacements)
 	io := &starlarkstruct.Module{Name: "io", Members: methods}
 	maps.Copy(methods, newLoopMethods(io, reader))
 	for name, method := range methods {
@@ -81,10 +90,46 @@ func RunRestart(
 	return nil
 }
 
-// isRestartPerRank reports whether restart requires a second argument, which is the rank.
+const rankParameter = "rank"
+
+// countPositionalParameters omits the keyword-only parameters of function, *args and **kwargs.
+func countPositionalParameters(function *starlark.Function) int {
+	count := function.NumParams() - function.NumKwonlyParams()
+	for _, isPresent := range []bool{function.HasVarargs(), function.HasKwargs()} {
+		if isPresent {
+			count--
+		}
+	}
+	return count
+}
+
+// isRestartPerRank reports whether the second parameter of restart is the rank: it is required, or has that name.
 func isRestartPerRank(loaded *script.Script) bool {
 	function := loaded.GetFunction(RestartName)
-	return function != nil && !function.HasVarargs() && !function.HasKwargs() && function.NumParams() > 1 && function.ParamDefault(1) == nil
+	if function == nil || countPositionalParameters(function) < 2 {
+		return false
+	}
+	name, _ := function.Param(1)
+	return name == rankParameter || function.ParamDefault(1) == nil
+}
+
+// validateRestartParameters refuses a restart that is called once for rankCount ranks, although a parameter may be meant for the rank.
+func validateRestartParameters(loaded *script.Script, rankCount int) error {
+	function := loaded.GetFunction(RestartName)
+	if function == nil || rankCount == 1 || isRestartPerRank(loaded) {
+		return nil
+	}
+	for index := range function.NumParams() {
+		name, _ := function.Param(index)
+		_, isInteger := function.ParamDefault(index).(starlark.Int)
+		isOptional := index == 1 && countPositionalParameters(function) > 1 && (isInteger || function.ParamDefault(1) == starlark.None)
+		isVariadic := function.HasVarargs() && index == countPositionalParameters(function)+function.NumKwonlyParams()
+		if index > 0 && name == rankParameter || isOptional || isVariadic {
+			return fmt.Errorf("%s: the parameter %s of restart is ambiguous, expected def restart(io, rank) for one call per rank, "+
+				"or def restart(io) for one call in all", script.FormatSource(function.Position()), name)
+		}
+	}
+	return nil
 }
 
 // ListRestartArguments returns the arguments after io of each call of restart, in order.

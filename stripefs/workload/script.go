@@ -51,7 +51,7 @@ func newScript(loaded *script.Script, err error) (*Script, error) {
 	}
 	if err := errors.Join(
 		loaded.ValidateSignature("setup", "io"), loaded.ValidateSignature("run", "io", "rank"),
-		loaded.ValidateSignature(RestartName, restartParameters...),
+		loaded.ValidateSignature(RestartName, restartParameters...), validateRestartParameters(loaded, rankCount),
 	); err != nil {
 		return nil, err
 	}

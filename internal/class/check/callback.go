@@ -46,7 +46,8 @@ func (c *Check) mayMutateItem(function *starlark.Function) bool {
 	if known, isKnown := c.mutatingFunctions.Load(function); isKnown {
 		return known.(bool)
 	}
-	mayMutate := slices.ContainsFunc(c.loaded.ListReachableStatements(&syntax.Ident{Name: function.Name()}), mayMutateOuterValue)
+	mayMutate := slices.ContainsFunc(c.loaded.Modules, renamesBuiltin) ||
+		slices.ContainsFunc(c.loaded.ListReachableStatements(&syntax.Ident{Name: function.Name()}), mayMutateOuterValue)
 	c.mutatingFunctions.Store(function, mayMutate)
 	return mayMutate
 }

@@ -73,7 +73,8 @@ func findLastLoop(statements []syntax.Stmt) *syntax.ForStmt {
 // hasIndependentIterations reports whether no iteration of loop can affect another. loop is part of definition, which is resolved.
 func hasIndependentIterations(loaded *script.Script, definition *syntax.DefStmt, loop *syntax.ForStmt) bool {
 	function, inLoop := definition.Function.(*resolve.Function), findBindings(loop)
-	if len(definition.Params) != 1 || len(function.Locals) == 0 || slices.ContainsFunc(loaded.Modules, renamesBuiltin) {
+	if len(definition.Params) != 1 || function.HasVarargs || function.HasKwargs || len(function.Locals) == 0 ||
+		slices.ContainsFunc(loaded.Modules, renamesBuiltin) {
 		return false
 	}
 	a, isConstant := &assignmentAnalysis{parameter: function.Locals[0].First.Name, isIndependent: true}, map[string]bool{}

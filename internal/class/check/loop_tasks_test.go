@@ -79,6 +79,9 @@ def check(io):
 		"f = s.append|for i in range(2): max([1], key = f)":         false,
 		"f = s.append|for i in range(2): sorted([1], f)":            false,
 		"f = s.append|for i in range(2): sorted(*[[1], f])":         false,
+		"f = push|for i in s: io.for_each([s], f)":                  false,
+		"f = push|for i in s: io.for_each([s], function = f)":       false,
+		"for i in s: io.for_each([i], collect)":                     true,
 		"for i in s: ALIAS(i)\nALIAS = hidden":                      false,
 		"for i in s: late(i)\nif True:| def late(x): x.pop()":       false,
 	} {

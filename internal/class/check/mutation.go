@@ -13,6 +13,8 @@ import (
 var (
 	// mutatingNames are the methods that change a list, a dict or a set.
 	mutatingNames = []string{"add", "append", "clear", "discard", "extend", "insert", "pop", "popitem", "remove", "setdefault", "update"}
+	// loopMethodNames are the methods of io that call their second argument.
+	loopMethodNames = []string{"for_each", "for_each_name"}
 	// constructorNames are the built-in functions whose result is new or immutable.
 	constructorNames = []string{"bytes", "dict", "int", "len", "list", "reversed", "set", "sorted", "str"}
 )
@@ -56,17 +58,22 @@ func mayMutateOuterValue(statement syntax.Stmt) (mayMutate bool) {
 	return mayMutate
 }
 
-// isDirectCall reports whether call names its function and its key function. A variable may hold a closure or a bound method.
+// isDirectCall reports whether call names its function, and each function that this calls back. A variable may hold a closure or a
+// bound method.
 func isDirectCall(call *syntax.CallExpr) bool {
+	method, isMethod := call.Fn.(*syntax.DotExpr)
+	isLoop := isMethod && slices.Contains(loopMethodNames, method.Name.Name)
+	hasCallback := isLoop || isBuiltin(call.Fn, "sorted")
 	return isNamedFunction(call.Fn) && !slices.ContainsFunc(call.Args, func(argument syntax.Expr) bool {
 		if unpacked, isUnary := argument.(*syntax.UnaryExpr); isUnary {
-			return unpacked.Op == syntax.STARSTAR || unpacked.Op == syntax.STAR && isBuiltin(call.Fn, "sorted")
+			return unpacked.Op == syntax.STARSTAR || unpacked.Op == syntax.STAR && hasCallback
 		}
 		keyword, isBinary := argument.(*syntax.BinaryExpr)
 		if isBinary && keyword.Op == syntax.EQ {
-			return keyword.X.(*syntax.Ident).Name == "key" && !isNamedFunction(keyword.Y)
+			name := keyword.X.(*syntax.Ident).Name
+			return (name == "key" || isLoop && name == "function") && !isNamedFunction(keyword.Y)
 		}
-		return isBuiltin(call.Fn, "sorted") && argument != call.Args[0]
+		return hasCallback && argument != call.Args[0] && !isNamedFunction(argument)
 	})
 }
 

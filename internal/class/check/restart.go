@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"strings"
 
 	"go.starlark.net/starlark"
 
@@ -27,6 +28,8 @@ type Restart struct {
 	ArgumentLists []starlark.Tuple
 	// Interpret makes these calls in the stock interpreter, with the real client. view shows the same disks.
 	Interpret func(view fsview.View) error
+	// InterpretReadOnly, unless nil, is Interpret without servers. In place of a change it returns the limit fsview.NeedsServersReason.
+	InterpretReadOnly func(view fsview.View) error
 	// AcceptsCreate reports whether io.create accepts these arguments.
 	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
@@ -69,6 +72,9 @@ func (c *Check) newView(context task.Context) fsview.View {
 // GetPhasesWithRestart returns the phase of restart, followed by those of GetPhases. check does not run where restart fails.
 func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 	runRestart := func(context task.Context, key string) error {
+		if limit, isReadOnly := strings.CutPrefix(key, readOnlyPrefix); isReadOnly {
+			return c.requireReadOnlyRestart(context, restart, limit)
+		}
 		if crash := getSecondCrash(context); crash != nil {
 			c.evaluateSecondCrash(context, restart, crash)
 			return nil

@@ -1,13 +1,13 @@
 package check
 
 import (
-	"slices"
-
-	"go.starlark.net/syntax"
+	"errors"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/class/lazy"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -24,27 +24,26 @@ func getSecondCrash(context task.Context) changelog.Crash {
 	return getRestartOutcome(context).crash
 }
 
-// changingNames are the methods of io without which a restart changes nothing, and the function that can return any method.
-var changingNames = []string{"checkpoint", "create", "getattr", "mkdir", "rename", "rmdir", "truncate", "unlink", "write"}
+// readOnlyPrefix precedes the argument encodedLimit of requireReadOnlyRestart in the key of its task.
+const readOnlyPrefix = "r"
 
-// mayChangeFiles reports whether restart can reach one of changingNames.
-func (c *Check) mayChangeFiles() (mayChange bool) {
-	for _, statement := range c.loaded.ListReachableStatements(&syntax.Ident{Name: script.RestartName}) {
-		syntax.Walk(statement, func(node syntax.Node) bool {
-			identifier, isIdentifier := node.(*syntax.Ident)
-			mayChange = mayChange || isIdentifier && slices.Contains(changingNames, identifier.Name)
-			return !mayChange
-		})
+// requireReadOnlyRestart judges the pairs of crashes that the lazy evaluator has abandoned. If restart changes nothing, they have
+// the verdicts of their first crashes. Otherwise it returns encodedLimit, which is a reason, a newline and a source.
+func (c *Check) requireReadOnlyRestart(context task.Context, restart Restart, encodedLimit string) error {
+	if restart.InterpretReadOnly != nil {
+		err := restart.InterpretReadOnly(fsview.View{Context: context, FileSystem: c.fileSystem})
+		if limit, isLimit := errors.AsType[*task.LimitError](err); !isLimit {
+			return nil
+		} else if limit.Reason != fsview.NeedsServersReason {
+			return limit
+		}
 	}
-	return mayChange
+	reason, source, _ := strings.Cut(encodedLimit, "\n")
+	return &task.LimitError{Reason: reason, Source: source}
 }
 
 // evaluateSecondCrash runs restart, crash and restart again, for all first crashes at once.
 func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash changelog.Crash) {
-	if !c.mayChangeFiles() {
-		context.(task.OverlayContext).SetOverlay(restartOutcome{hasFailed: task.Always, crash: crash})
-		return
-	}
 	context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
 		var group *RankGroup
 		if ranks := crash.GetRanks(); ranks != nil {
@@ -57,7 +56,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		outcome := restartOutcome{overlay: overlay, hasFailed: task.Always, group: group, crash: crash}
-		if group != nil && group.isDependent {
+		if group != nil && (group.isDependent || result.HasExceededStepShare) {
 			crash.ReportDependence()
 			context.(task.OverlayContext).SetOverlay(outcome)
 			return
@@ -65,7 +64,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 		hasFailed := c.reportRestartFailures(context, symbolic, result)
 		for index, path := range result.Abandoned {
 			source := script.FormatSource(result.AbandonedPositions[index])
-			symbolic.ReturnError(path, &task.LimitError{Reason: unevaluatedRestartReason, Source: source})
+			symbolic.Spawn(path, restartPhaseName, readOnlyPrefix+unevaluatedRestartReason+"\n"+source)
 		}
 		if overlay.HasCrashed {
 			outcome.hasFailed, overlay.IsBypassed = symbolic.Or(hasFailed, overlay.IsBypassed), task.Never

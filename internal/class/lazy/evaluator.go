@@ -58,6 +58,8 @@ type Result struct {
 	// AbandonedPositions is parallel to Abandoned.
 	AbandonedPositions []syntax.Position
 	Coverage           []task.Coverage
+	// HasExceededStepShare means that a flow was abandoned for the steps of one rank, which a restart of all ranks may be granted.
+	HasExceededStepShare bool
 	// UnknownSumCount is the number of stored checksums without a known preimage.
 	UnknownSumCount int
 	// IgnoredVerdict is nil, or False or a string if the function returns False or a string that is not empty in some state.

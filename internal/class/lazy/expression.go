@@ -17,6 +17,7 @@ func (e *evaluator) chargeSteps(count int) {
 	// After one endless loop, the other flows are likely to reach it too.
 	if e.stepCount > stepLimit || e.hasExceededSteps && e.stepCount > stepLimit/1000 {
 		e.hasExceededSteps = e.hasExceededSteps || e.whileDepth > 0
+		e.result.HasExceededStepShare = e.restart != nil && e.call.Filter != nil
 		e.abandonFlow()
 	}
 	e.chargeWork(2 * count)

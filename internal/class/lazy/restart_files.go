@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/internal/model/changelog"
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -60,9 +62,15 @@ func (e *evaluator) callClose(arguments []value) value {
 }
 
 func (e *evaluator) callRead(arguments []value) value {
-	handle, offset, length := e.requireHandle(arguments[0], true), e.requireOffset(arguments[1]), e.requireOffset(arguments[2])
+	handle := e.requireHandle(arguments[0], true)
+	offset, isOffset := asInteger(arguments[1])
+	length, isLength := asInteger(arguments[2])
+	e.abandonWhere(newCondition(!isOffset || !isLength))
+	if offset < 0 || length < 0 {
+		return e.raiseError(disk.WrapError("read", handle.path, syscall.EINVAL))
+	}
 	return e.forkOnVersion(handle.file, func(version fsview.Node) value {
-		return e.simplifyText(e.readText(version, offset.minimum, length.minimum))
+		return e.simplifyText(e.readText(version, min(offset, fsview.MaximumOffset), min(length, fsview.MaximumOffset)))
 	})
 }
 

@@ -133,7 +133,7 @@ func (e *evaluator) crashRestart() {
 	r, overlay := e.restart, e.call.Overlay
 	log := r.log
 	r.log, r.isRemoved = nil, map[string]condition{}
-	if log.partitions != nil {
+	if log.partitions != nil && len(overlay.entries)+len(log.files) > 0 {
 		r.Crash.ProposeCases(e.selectCases(log.partitions))
 	}
 	e.endFlowIf(r.Crash.IsVoid())

@@ -30,7 +30,10 @@ def setup(io):
 def run(io, rank):
     file = io.open("/votes.%%d" %% rank)
     for index in range(%d if rank == 0 else 0):
-        io.write(file, STRIDE * index, "y")
+        if STRIDE == 1:
+            io.write(file, index, "y")
+        elif index == 0:
+            io.write(file, 0, "y" * 3 * STRIDE) # No order of events separates the counts.
 def restart(io, rank):
     data, input, output = "/data.%%d" %% rank, "/staging/input.%%d" %% rank, "/output.%%d" %% rank
     if io.exists("/restarted.%%d" %% rank):
@@ -82,7 +85,7 @@ func drawDividedScript(random *rand.Rand, rankCount int) string {
 			"io.list_dir('/staging') or io.create(output)",
 		))
 	}
-	return fmt.Sprintf(dividedSource, rankCount, []int{1, 512, 512, 512}[random.IntN(4)], voteCount, "    "+strings.Join(statements, "\n    "))
+	return fmt.Sprintf(dividedSource, rankCount, []int{1, 512}[min(voteCount-1, random.IntN(8), 1)], voteCount, "    "+strings.Join(statements, "\n    "))
 }
 
 // evaluateInGroups returns the evaluations of each rank and of their deferred cases, or of all ranks if one depends on another.

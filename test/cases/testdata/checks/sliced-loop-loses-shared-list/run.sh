@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A costly last loop is sliced although a callback changes a list from before it
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `def restart(io, rank = 0)` is called once, and not per rank: a broken `restart` is PASSED
-# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A `restart` that only reads can switch off all other placements: a broken script with one rank has status 0
-# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

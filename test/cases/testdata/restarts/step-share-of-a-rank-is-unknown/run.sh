@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct `restart` is UNKNOWN if one rank takes more than its equal share of the interpreter steps
-# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
