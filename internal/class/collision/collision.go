@@ -1,6 +1,7 @@
 package collision
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -25,57 +26,72 @@ const (
 	windowLength = 12
 )
 
-// collisionSearch partitions the pieces into components. A mixture is taken to collide with the preimage
-// only if the differences cancel within each component.
+// collisionSearch partitions the sectors into components. A mixture is taken to collide with the preimage
+// only if the differences cancel within each component. Its pieces, variants and versions are those of sectorTable.
 type collisionSearch struct {
 	*Mixtures
-	preimage Content
-	// differences[i][v] is the term of variant v of piece i, minus that of the preimage.
+	// preimage is cut as Mixtures.pieces are. ownVariants has its variant of each sector, or unknownVariant.
+	preimage    Content
+	ownVariants []int
+	// differences[i][v] is the term of variant v of sector i, minus that of the preimage.
 	differences  [][]uint32
 	variantCount int
-	// parents is a union-find forest over the pieces.
+	// parents is a union-find forest over the sectors.
 	parents []int
-	// collisions lists the pieces of each cancelling set that was found.
+	// collisions lists the sectors of each cancelling set that was found.
 	collisions   [][]int
 	hasCollision bool
-	// comparedVersions are the versions whose runs were tested.
+	// comparedVersions are the versions whose runs were tested, and runVersions the results of findHistoryRuns.
 	comparedVersions [][]int
+	runVersions      []runVersion
 	// isRankDeficient means that there are collisions which the search has not identified.
 	isRankDeficient bool
 }
 
 func (m *Mixtures) findCollisions(preimage Content) *collisionSearch {
-	s := &collisionSearch{
-		Mixtures: m, preimage: preimage, differences: make([][]uint32, len(preimage)), parents: make([]int, len(preimage)),
-	}
-	for _, terms := range m.terms[:len(preimage)] {
-		s.variantCount += len(terms)
-	}
-	storage := make([]uint32, s.variantCount)
-	for index, piece := range preimage {
-		s.differences[index], storage = storage[:0], storage[len(m.terms[index]):]
-		s.parents[index] = index
-		var reference uint32
-		ownVariant := slices.Index(m.pieces[index], piece)
-		if ownVariant >= 0 {
-			reference = m.terms[index][ownVariant]
-		} else {
-			reference = m.computeTerm(index, piece)
-		}
-		for variant, term := range m.terms[index] {
-			s.differences[index] = append(s.differences[index], term^reference)
-			s.hasCollision = s.hasCollision || term == reference && variant != ownVariant
-		}
-	}
+	s := &collisionSearch{Mixtures: m, preimage: preimage}
+	s.computeDifferences()
 	s.findSmallSets()
 	s.findNeighboringSets()
-	s.comparedVersions = m.listComparedVersions(len(preimage))
-	positions := make(map[uint32]int, len(preimage))
-	for _, variants := range s.comparedVersions {
+	positions := make(map[uint32]int, len(s.differences))
+	for _, variants := range m.listComparedVersions(len(preimage)) {
+		variants = m.sectors.convertVersion(variants[:min(len(variants), len(preimage))])
+		s.comparedVersions = append(s.comparedVersions, variants)
 		s.findRuns(variants, positions)
 	}
+	s.findHistoryRuns()
 	s.testRank()
 	return s
+}
+
+func (s *collisionSearch) computeDifferences() {
+	table, pieceCount := s.getSectors(), len(s.preimage)
+	own, references := make([]int, pieceCount), make([]uint32, pieceCount)
+	for index, piece := range s.preimage {
+		if own[index] = slices.Index(s.pieces[index], piece); own[index] >= 0 {
+			references[index] = s.terms[index][own[index]]
+		} else {
+			references[index] = s.computeTerm(index, piece)
+		}
+	}
+	s.ownVariants = table.convertVersion(own)
+	s.differences, s.parents = make([][]uint32, len(s.ownVariants)), make([]int, len(s.ownVariants))
+	var storage []uint32
+	var variants []int
+	for sector := range s.differences {
+		first, start := table.starts[sector], len(storage)
+		for variant := range cmp.Or(len(table.vectors[sector]), len(s.pieces[first])) {
+			variants = table.appendVariants(variants[:0], sector, variant, pieceCount)
+			var difference uint32
+			for index, pieceVariant := range variants {
+				difference ^= s.terms[first+index][pieceVariant] ^ references[first+index]
+			}
+			storage = append(storage, difference)
+			s.hasCollision = s.hasCollision || difference == 0 && !slices.Equal(variants, own[first:first+len(variants)])
+		}
+		s.differences[sector], s.parents[sector] = storage[start:len(storage):len(storage)], sector
+	}
+	s.variantCount = len(storage)
 }
 
 // listComparedVersions returns the base versions, and all others if the history of pieceCount pieces is short.
@@ -173,7 +189,10 @@ func (s *collisionSearch) findRuns(variants []int, positions map[uint32]int) {
 	var parity uint32
 	clear(positions)
 	positions[0] = 0
-	for index, variant := range variants[:min(len(variants), len(s.preimage))] {
+	for index, variant := range variants {
+		if variant == unknownVariant {
+			continue
+		}
 		if difference := s.differences[index][variant]; difference != 0 {
 			differing, parity = append(differing, index), parity^difference
 			if start, isKnown := positions[parity]; isKnown {
@@ -183,15 +202,24 @@ func (s *collisionSearch) findRuns(variants []int, positions map[uint32]int) {
 		}
 	}
 	for index, run := range runs {
-		// There are too many long runs for one alone to be evidence, unless it lies at a margin or next to another.
-		isShort := run[1]-run[0] <= distanceLimit
+		// There are too many long runs for one alone to be evidence, unless it lies at a margin or next to another, or is a record.
+		isShort := run[1]-run[0] <= distanceLimit || len(differing) <= 2*distanceLimit
 		isAtMargin := run[0] <= marginLength || run[1] >= len(differing)-marginLength
 		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) &&
 			runs[index+1][0]-run[1] <= marginLength
-		if isShort || isAtMargin || hasNeighbor {
+		if isShort || isAtMargin || hasNeighbor || s.isRecord(newRunVersion(differing[run[0]:run[1]], variants), differing[run[0]-1]+1) {
 			s.addCollision(differing[run[0]:run[1]]...)
 		}
 	}
+}
+
+// newRunVersion returns the run of sectors in the version with the given variants.
+func newRunVersion(sectors, variants []int) runVersion {
+	run := runVersion{sectors: sectors}
+	for _, sector := range sectors {
+		run.variants = append(run.variants, variants[sector])
+	}
+	return run
 }
 
 // testRank joins all components if their differences are linearly dependent, unless chance explains that.
@@ -245,21 +273,26 @@ func (s *collisionSearch) solveComponent(component []int) (assignments [][]int, 
 		return solveParity(options, 0)
 	}
 	// The component is one long record. Its whole versions collide, and torn ones would by chance.
-	own := make([]int, len(s.preimage))
-	for _, piece := range component {
-		own[piece] = slices.Index(s.pieces[piece], s.preimage[piece])
-	}
-	for _, variants := range append([][]int{own}, s.comparedVersions...) {
-		var assignment []int
+	addAssignment := func(assignment []int) {
 		var parity uint32
-		for _, piece := range component {
-			if piece < len(variants) && variants[piece] >= 0 {
-				assignment, parity = append(assignment, variants[piece]), parity^s.differences[piece][variants[piece]]
+		for index, variant := range assignment {
+			if variant == unknownVariant {
+				return
 			}
+			parity ^= s.differences[component[index]][variant]
 		}
-		isKnown := slices.ContainsFunc(assignments, func(other []int) bool { return slices.Equal(other, assignment) })
-		if len(assignment) == len(component) && parity == 0 && !isKnown {
+		if parity == 0 && !slices.ContainsFunc(assignments, func(other []int) bool { return slices.Equal(other, assignment) }) {
 			assignments = append(assignments, assignment)
+		}
+	}
+	for _, variants := range append([][]int{s.ownVariants}, s.comparedVersions...) {
+		if component[len(component)-1] < len(variants) {
+			addAssignment(newRunVersion(component, variants).variants)
+		}
+	}
+	for _, run := range s.runVersions {
+		if slices.Equal(run.sectors, component) {
+			addAssignment(run.variants)
 		}
 	}
 	return assignments, true

@@ -66,7 +66,7 @@ func (m *Mixtures) MatchPreimage(preimage Content) (products []Product, isDecide
 		if !isComplete || len(assignments) == 0 {
 			return nil, isComplete
 		}
-		product.Factors = append(product.Factors, Factor{component, assignments})
+		product.Factors = append(product.Factors, m.sectors.convertFactor(Factor{component, assignments}, len(aligned)))
 	}
 	return []Product{product}, true
 }

@@ -51,6 +51,9 @@ type Mixtures struct {
 	indexedCount int
 	patterns     patternIndex
 	graph        *registerGraph
+	// sectors is nil until getSectors or JoinPieces, and registry until SetRegistry.
+	sectors  *sectorTable
+	registry *Registry
 	// versions maps a checksum to the versions that have it.
 	versions map[checksum.Sum][]versionReference
 

@@ -12,6 +12,8 @@ import (
 type ring struct {
 	generator uint32
 	table     *crc32.Table
+	// tableIndexes maps the highest byte of an element of table, which is unique, to its index.
+	tableIndexes [256]byte
 	// byteShift is x^8, which appends a zero byte, and byteUnshift is its inverse.
 	byteShift, byteUnshift uint32
 	// residue is the CRC of any data that is followed by its own CRC, in little-endian order.
@@ -31,7 +33,16 @@ func newRing(generator uint32) *ring {
 	r := &ring{generator: generator, table: crc32.MakeTable(generator), byteShift: polynomialOne >> 8}
 	r.byteUnshift = r.raisePolynomial(generator<<1|1, 8) // The inverse of x is (generator - 1) / x.
 	r.residue = checksum.NewCRCSum(crc32.Checksum(make([]byte, crcLength), r.table))
+	for index, element := range r.table {
+		r.tableIndexes[element>>24] = byte(index)
+	}
 	return r
+}
+
+// removeByte returns the register that becomes register when last is appended.
+func (r *ring) removeByte(register uint32, last byte) uint32 {
+	index := r.tableIndexes[register>>24]
+	return (register^r.table[index])<<8 | uint32(index^last)
 }
 
 func (r *ring) multiplyPolynomials(a, b uint32) (product uint32) {

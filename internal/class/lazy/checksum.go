@@ -137,6 +137,17 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 		addChanges(e.testEqualNumber(t.length, length), collision.Length, pieceCount)
 	}
 	s.pieces, s.mixtures = pieces, collision.NewMixtures(s.algorithm, variants, pieceCounts, history)
+	s.mixtures.SetRegistry(e.registries[s.algorithm])
+	if s.algorithm == checksum.SHA256 || len(pieceCounts) == 1 {
+		return
+	}
+	var sectors [][]string
+	for current := range e.iteratePieces(t, 0, t.length.maximum) {
+		sectors = append(sectors, current.variants)
+	}
+	if len(sectors) < len(pieces) {
+		s.mixtures.JoinPieces(sectors)
+	}
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: Two lost sectors that cancel in a CRC pass if the file was appended in small writes
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The swap of a record of over 1,024 sectors that ends with its own CRC passes
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,0 +1,105 @@
+package collision
+
+import (
+	"hash/crc32"
+	"slices"
+	"sort"
+	"strings"
+)
+
+const (
+	// recordSearchLength is the number of bytes before a position among which isRecord looks for the start of a record. Each
+	// has a chance of 2^-32.
+	recordSearchLength = 1 << 18
+	// equalTrailerLength is the number of last bytes in which the trailers of two versions may agree.
+	equalTrailerLength = 2
+)
+
+// SetRegistry makes the checksums that the writers have computed evidence of records, whatever the encoding of their trailers.
+func (m *Mixtures) SetRegistry(registry *Registry) { m.registry = registry }
+
+// isRecord reports whether the last difference of run is the end of some data with its own CRC in the preimage. That data starts near
+// the end of run, or before its first difference and not before the sector gapStart.
+func (s *collisionSearch) isRecord(run runVersion, gapStart int) bool {
+	first, _ := s.findDifference(run.sectors[0], run.variants[0])
+	_, end := s.findDifference(run.sectors[len(run.sectors)-1], run.variants[len(run.variants)-1])
+	earliest := s.ends[s.sectors.starts[max(0, gapStart-1)]]
+	r := getRing(s.algorithm)
+	remainder := s.updateRegister(0, first, end)
+	for recordEnd := end; recordEnd <= min(end+equalTrailerLength, s.ends[len(s.preimage)]); recordEnd++ {
+		unshift := r.raisePolynomial(r.byteUnshift, recordEnd-first)
+		for _, register := range []uint32{^r.residue.GetCRC(), 0} {
+			registerAtFirst := r.multiplyPolynomials(register^s.updateRegister(remainder, end, recordEnd), unshift)
+			if s.hasRecordStart(registerAtFirst, max(earliest, first-recordSearchLength), first) ||
+				s.hasRecordStart(register, max(first, recordEnd-recordSearchLength), recordEnd) {
+				return true
+			}
+		}
+		if s.hasComputedRecord(earliest, first, recordEnd-crcLength) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasComputedRecord reports whether a writer has computed the CRC of the preimage from a position between earliest and latest to end.
+func (s *collisionSearch) hasComputedRecord(earliest, latest, end int) bool {
+	if s.registry == nil {
+		return false
+	}
+	isTested := map[int]bool{}
+	for computed := range s.registry.isComputed {
+		if start := end - computed.Length; earliest <= start && start <= latest && !isTested[start] {
+			isTested[start], computed.Prefix = true, ^s.updateRegister(^uint32(0), start, end)
+			if s.registry.isComputed[computed] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasRecordStart reports whether the bytes of the preimage from some position at or after earliest turn the initial register into
+// register at end.
+func (s *collisionSearch) hasRecordStart(register uint32, earliest, end int) bool {
+	r := getRing(s.algorithm)
+	for _, data := range slices.Backward(s.slicePreimage(earliest, end)) {
+		for index := len(data) - 1; index >= 0 && register != ^uint32(0); index-- {
+			register = r.removeByte(register, data[index])
+		}
+	}
+	return register == ^uint32(0)
+}
+
+// updateRegister returns register after the bytes of the preimage from start to end.
+func (s *collisionSearch) updateRegister(register uint32, start, end int) uint32 {
+	for _, data := range s.slicePreimage(start, end) {
+		register = ^crc32.Update(^register, getRing(s.algorithm).table, viewBytes(data))
+	}
+	return register
+}
+
+func (s *collisionSearch) slicePreimage(start, end int) (content Content) {
+	for piece := sort.SearchInts(s.ends, start+1) - 1; start < end; piece++ {
+		data := s.preimage[piece][start-s.ends[piece] : min(end, s.ends[piece+1])-s.ends[piece]]
+		content, start = append(content, data), start+len(data)
+	}
+	return content
+}
+
+// findDifference returns the smallest range of positions outside which a variant of sector equals the preimage. They must differ.
+func (s *collisionSearch) findDifference(sector, variant int) (start, end int) {
+	first, other := s.sectors.starts[sector], ""
+	variants := s.sectors.appendVariants(nil, sector, variant, len(s.preimage))
+	for index, pieceVariant := range variants {
+		other += s.pieces[first+index][pieceVariant]
+	}
+	own := strings.Join(s.preimage[first:first+len(variants)], "")
+	for own[start] == other[start] {
+		start++
+	}
+	for end = len(own); own[end-1] == other[end-1]; {
+		end--
+	}
+	return s.ends[first] + start, s.ends[first] + end
+}

@@ -1,0 +1,140 @@
+package collision
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/checksum"
+	"lakemoor.example/crashcut/sdk/trace"
+)
+
+var historyCount = flag.Uint64("histories", 300, "number of random histories whose swaps of records are enumerated")
+
+// writtenFile builds the pieces and the history of a file of fixed length.
+type writtenFile struct {
+	content []byte
+	pieces  [][]string
+	history []Change
+	time    int32
+}
+
+func newWrittenFile(content string) *writtenFile {
+	f := &writtenFile{content: make([]byte, len(content)), pieces: make([][]string, len(content)/pieceLength)}
+	f.writeData(0, content)
+	return f
+}
+
+func (f *writtenFile) writeData(offset int, data string) {
+	copy(f.content[offset:], data)
+	for index := offset / pieceLength; index*pieceLength < offset+len(data); index++ {
+		piece := string(f.content[index*pieceLength:][:pieceLength])
+		if !slices.Contains(f.pieces[index], piece) {
+			f.pieces[index] = append(f.pieces[index], piece)
+		}
+		f.history = append(f.history, Change{f.time, index, slices.Index(f.pieces[index], piece)})
+	}
+	f.time++
+}
+
+func (f *writtenFile) buildMixtures(algorithm checksum.Algorithm) *Mixtures {
+	return NewMixtures(algorithm, f.pieces, []int{len(f.pieces)}, f.history)
+}
+
+// isMatched reports whether content is in one of the products that m finds for preimage.
+func isMatched(t *testing.T, m *Mixtures, preimage, content string) bool {
+	t.Helper()
+	products, isDecided := m.MatchPreimage(Content{preimage})
+	if countMatches(t, m, products, m.algorithm.ComputeSum(preimage)); !isDecided {
+		t.Error("the collisions are not decided")
+	}
+	return slices.ContainsFunc(products, func(product Product) bool { return m.isInProduct(m.alignContent(Content{content}), product) })
+}
+
+func TestLongRecordBetweenOtherChangesCollides(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	const marginLength, bodyLength = 900 * pieceLength, 1500*pieceLength - 30
+	for _, mask := range []uint32{0, ^uint32(0), 0xa282ead8} {
+		var versions [2]string
+		registry := NewRegistry(checksum.CRC32C)
+		for index := range versions {
+			// The record starts and ends inside pieces whose other bytes do not change.
+			body := strings.Repeat("h", 40) + generateData(random, bodyLength-40)
+			sum := checksum.CRC32C.ComputeSum(body)
+			record := string(binary.LittleEndian.AppendUint32([]byte(body), sum.GetCRC()^mask))
+			versions[index] = generateData(random, marginLength) + "0123456789abc" + record + "0123456789abc" + generateData(random, marginLength)
+			if mask == 0xa282ead8 {
+				registry.AddComputedSums([]trace.Checksum{checksum.CRC32C.DescribeSum(sum, len(body))})
+			}
+		}
+		m := newOverwrite(checksum.CRC32C, versions[:]...)
+		m.SetRegistry(registry)
+		end := len(versions[0]) - marginLength
+		if !isMatched(t, m, versions[1], versions[1][:marginLength]+versions[0][marginLength:end]+versions[1][end:]) {
+			t.Errorf("with the mask %#x, the swap of the record is not found", mask)
+		}
+	}
+}
+
+// The files have a header, records and an index. Each step rewrites the records in writes of any length and order.
+func TestEverySwapOfRecordsInTheHistoryCollides(t *testing.T) {
+	for seed := range *historyCount {
+		random := rand.New(rand.NewPCG(seed, 6))
+		algorithm := []checksum.Algorithm{checksum.CRC32, checksum.CRC32C}[random.IntN(2)]
+		marginLength, recordLength, recordCount := pieceLength*(9+random.IntN(8)), pieceLength*(24+random.IntN(60)), 1+random.IntN(2)
+		f, records := newWrittenFile(strings.Repeat("\x00", 2*marginLength+recordCount*recordLength)), make([][]string, recordCount)
+		for range 2 + random.IntN(3) {
+			for range 1 + random.IntN(2) {
+				f.writeData(0, generateData(random, marginLength))
+			}
+			for index := range records {
+				record, writeLength := appendCRC(algorithm, generateData(random, recordLength-4)), 20+random.IntN(200)
+				order := random.Perm((recordLength-1)/writeLength + 1)
+				if records[index] = append(records[index], record); random.IntN(2) == 0 {
+					slices.Sort(order)
+				}
+				for _, ordinal := range order {
+					f.writeData(marginLength+index*recordLength+ordinal*writeLength, record[ordinal*writeLength:min(recordLength, (ordinal+1)*writeLength)])
+				}
+			}
+			f.writeData(len(f.content)-marginLength, generateData(random, marginLength))
+		}
+		m, final := f.buildMixtures(algorithm), string(f.content)
+		for index, versions := range records {
+			for step, record := range versions {
+				start := marginLength + index*recordLength
+				if !isMatched(t, m, final, final[:start]+record+final[start+recordLength:]) {
+					t.Errorf("seed %d: the swap of record %d for that of step %d is not found", seed, index, step)
+				}
+			}
+		}
+		if !m.MayCollide(m) {
+			t.Errorf("seed %d: replicas cannot collide", seed)
+		}
+	}
+}
+
+func TestSectorsThatAreCutIntoPiecesCollide(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 7))
+	const sectorCount, cutCount, sectorLength = 60, 5, 5 * pieceLength
+	zeros := strings.Repeat("\x00", sectorCount*sectorLength)
+	// In the second pair, the first two pieces of sector 20 persist.
+	for _, lost := range [][]int{{100, 101, 102, 103, 104, 150, 151, 152, 153, 154}, {102, 103, 104, 250, 251, 252, 253, 254}} {
+		data := forgeCollision(zeros, generateData(random, len(zeros)), lost)
+		m, sectors, damaged := newOverwrite(checksum.CRC32, zeros, data), make([][]string, sectorCount), []byte(data)
+		for index := range sectors {
+			for count := range cutCount + 1 {
+				sectors[index] = append(sectors[index], (data[index*sectorLength:][:count*pieceLength] + zeros)[:sectorLength])
+			}
+		}
+		for _, piece := range lost {
+			clear(damaged[piece*pieceLength:][:pieceLength])
+		}
+		if m.JoinPieces(sectors); !isMatched(t, m, data, string(damaged)) || !m.MayCollide(m) {
+			t.Errorf("the loss of the pieces %v is not found", lost)
+		}
+	}
+}
