@@ -109,6 +109,6 @@ func reportLostBlobs(summary backup.Summary, subject string) error {
 		return nil
 	}
 	return withExitStatus(exitIncomplete, fmt.Errorf("%s an intact copy of %d more blobs; "+
-		"their jobs keep their reports, but must be submitted again, in a new batch, to run or to give witnesses",
+		"their jobs keep their reports, but must be submitted again to run or to give witnesses",
 		subject, summary.LostBlobCount))
 }

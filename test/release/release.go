@@ -13,9 +13,12 @@ import (
 // Commits identifies the releases, oldest first. Tags are not copied with every clone.
 var Commits = []string{"0a65bac", "36b1068", "0f8e7ff", "71c2008"}
 
-// RollingCommit is the release from which a cluster upgrades while it works, and RollingEngine its version.Engine. It is
-// not among Commits, whose clusters must stop.
-const RollingCommit, RollingEngine = "76ef93c", "6"
+// The release from which a cluster upgrades while it works, and its version.Engine. It is not among Commits, whose
+// clusters must stop.
+const (
+	RollingCommit = "76ef93c"
+	RollingEngine = "6"
+)
 
 // LatestEngine is the version.Engine of the latest release. The descriptions in testdata are final up to it.
 const LatestEngine = "6"

@@ -99,7 +99,7 @@ func (s BlobStatus) String() string {
 	case s.Error != "":
 		return fmt.Sprintf("%d missing: %s", s.MissingCount, s.Error)
 	case s.LostCount > 0:
-		return fmt.Sprintf("%d exist on no node; submit their jobs again, in a new batch", s.LostCount)
+		return fmt.Sprintf("%d exist on no node; submit their jobs again", s.LostCount)
 	case s.MissingCount > 0:
 		return fmt.Sprintf("%d missing", s.MissingCount)
 	case s.IsComplete:

@@ -3,13 +3,17 @@ package blobstore
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/blobstore/delta"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 )
 
 // storeBase implements baseGetter for the node's copies: it also makes sure that the node has a whole copy of the base.
@@ -66,6 +70,11 @@ func (s *Service) maintainBases(isLive map[digest.Hash]bool, maximumAge time.Dur
 
 // handleProgram is handleUpload for an executable whose sender lacks the preferred base. The node makes the patch.
 func (s *Service) handleProgram(_ http.ResponseWriter, request *http.Request, hash digest.Hash) error {
+	release, err := s.reserveBuffer(request)
+	if err != nil {
+		return err
+	}
+	defer release()
 	encoded, err := api.ReadBody(io.LimitReader(request.Body, delta.MaximumPatchedBytes), request.ContentLength)
 	if err == nil {
 		encoded, err = s.convertToPatch(request.Context(), hash, encoded)
@@ -77,6 +86,21 @@ func (s *Service) handleProgram(_ http.ResponseWriter, request *http.Request, ha
 		return err
 	}
 	return s.replicateBlob(request.Context(), hash)
+}
+
+// reserveBuffer bounds the patches and programs of one developer, which the node holds in memory.
+func (s *Service) reserveBuffer(request *http.Request) (release func(), _ error) {
+	sender, _ := credentials.GetPeerIdentity(request) // The zero role has no privileges.
+	if sender.Role.IsNode() {
+		return func() {}, nil
+	}
+	const budgetBytes = 2 * delta.MaximumPatchedBytes
+	value, _ := s.bufferBudgets.LoadOrStore(sender, semaphore.NewWeighted(budgetBytes))
+	budget, size := value.(*semaphore.Weighted), int64(min(uint64(request.ContentLength), delta.MaximumPatchedBytes)) // -1 is unknown.
+	if !budget.TryAcquire(size) {
+		return nil, fmt.Errorf("%w: the uploads of programs by %q in progress have over %d bytes", ErrUnavailable, sender.Name, budgetBytes)
+	}
+	return func() { budget.Release(size) }, nil
 }
 
 // convertToPatch returns the shorter of encoded and a patch against the preferred base.

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -87,6 +88,8 @@ type Service struct {
 	incompleteRoundCounts map[string]int
 	// copySlots maps the address of a node to the *semaphore.Weighted of the large copies for it.
 	copySlots sync.Map
+	// bufferBudgets maps the credentials.Identity of a developer to the *semaphore.Weighted of reserveBuffer.
+	bufferBudgets sync.Map
 	// configuredNodes maps the address of a node to the Credential.StorageNodes of its latest status.
 	configuredNodes sync.Map
 	// unreachableCoordinators, unless nil, has those that did not answer the latest round of followMembership.
@@ -220,7 +223,15 @@ func (s *Service) handleCopy(_ http.ResponseWriter, request *http.Request, hash 
 	if request.ContentLength < 0 {
 		return errors.Join(ErrCorrupt, errors.New("the request has no Content-Length"))
 	}
-	return s.storeCopy(getPeerRole(request), hash, request.Body, request.ContentLength)
+	body := bufio.NewReaderSize(request.Body, patchHeaderBytes)
+	if header, _ := body.Peek(patchHeaderBytes); !parsePatchHeader(header).IsZero() { // decodeBlob reports a failure.
+		release, err := s.reserveBuffer(request)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	return s.storeCopy(getPeerRole(request), hash, body, request.ContentLength)
 }
 
 // storeCopy stores an encoded blob of size bytes, if a sender with that role may use the space.

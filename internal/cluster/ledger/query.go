@@ -135,18 +135,22 @@ func (l *Ledger) ListLiveBlobs() []digest.Hash {
 	live := map[digest.Hash]bool{}
 	for _, record := range l.Jobs {
 		live[record.Spec.Trace], live[record.Spec.Target], live[record.Spec.Continuation] = true, true, true
-		for _, hash := range record.Summary.ListBlobs() {
+		for _, hash := range record.listOutputBlobs() {
 			live[hash] = true
-		}
-		for _, unit := range flattenUnits(record.ListUnits()) {
-			unit.Blobs = slices.DeleteFunc(slices.Clone(unit.Blobs), func(hash digest.Hash) bool { return record.InlineBlobs[hash] != nil })
-			for _, hash := range unit.ListBlobs() {
-				live[hash] = true
-			}
 		}
 	}
 	delete(live, digest.Hash{})
 	return slices.Collect(maps.Keys(live))
+}
+
+// listOutputBlobs returns the blobs on the storage nodes that the job's summary and units name.
+func (j *Job) listOutputBlobs() []digest.Hash {
+	hashes := slices.Clip(j.Summary.ListBlobs())
+	for _, unit := range flattenUnits(j.ListUnits()) {
+		unit.Blobs = slices.DeleteFunc(slices.Clone(unit.Blobs), func(hash digest.Hash) bool { return j.InlineBlobs[hash] != nil })
+		hashes = append(hashes, unit.ListBlobs()...)
+	}
+	return hashes
 }
 
 // ListRevoked returns the sorted keys of the revoked credentials.

@@ -55,7 +55,7 @@ func (l *Ledger) CaptureSizes() func() Sizes {
 func (l *Ledger) EstimateCopiedBytes(developer string, request api.SubmitRequest, build digest.Hash) (byteCount int64) {
 	submit, resultSizes := Submit{Developer: developer, Request: request}, map[*Job]int{nil: 0}
 	for index, submission := range request.Submissions {
-		if l.jobsByID[submit.getJobID(index)] != nil {
+		if l.jobsByID[submit.getJobID(index)] != nil { // The successor of a damaged job reuses no result.
 			continue
 		}
 		source := l.completeJobs[resultKey{submission.Spec, build}]

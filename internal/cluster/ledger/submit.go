@@ -44,6 +44,8 @@ type Submit struct {
 	Rejections map[int]*api.Error `json:"rejections,omitempty"`
 	// Recomputations has the indexes of the submissions that may reuse no result, because a blob of that is not durable.
 	Recomputations []int `json:"recomputations,omitempty"`
+	// DamagedJobIDs has the existing jobs that name a lost blob. Their submissions make new ones. It needs engine version 7.
+	DamagedJobIDs map[string]bool `json:"damaged_job_ids,omitempty"`
 
 	// stored is set by DecodeCommand up to version8.
 	stored version8Request
@@ -62,12 +64,39 @@ func (s Submit) getJobID(index int) string {
 	return digest.HashBytes(identity).String()[:jobIDLength]
 }
 
+// deriveNextID returns the ID of the job that takes the place of a damaged one.
+func deriveNextID(id string) string {
+	return digest.HashBytes([]byte("damaged " + id)).String()[:jobIDLength]
+}
+
+// findLatestID follows deriveNextID as far as such jobs exist.
+func (l *Ledger) findLatestID(id string) string {
+	for l.jobsByID[deriveNextID(id)] != nil {
+		id = deriveNextID(id)
+	}
+	return id
+}
+
+// ListExistingBlobs returns, by ID, the blobs of the final jobs that the submissions of request would find.
+func (l *Ledger) ListExistingBlobs(developer string, request api.SubmitRequest) map[string][]digest.Hash {
+	submit, blobs := Submit{Developer: developer, Request: request}, map[string][]digest.Hash{}
+	for index := range request.Submissions {
+		if record := l.jobsByID[l.findLatestID(submit.getJobID(index))]; record != nil && record.Status.IsFinal() {
+			blobs[record.ID] = record.listOutputBlobs()
+		}
+	}
+	return blobs
+}
+
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
 	request := submit.Request
 	effect.Submitted = make([]api.SubmitResult, len(request.Submissions))
 	isCreated := make([]bool, len(request.Submissions))
 	for index, submission := range request.Submissions {
-		id := submit.getJobID(index)
+		id := l.findLatestID(submit.getJobID(index))
+		if submit.DamagedJobIDs[id] {
+			id = deriveNextID(id)
+		}
 		rejection, existing := submit.Rejections[index], l.jobsByID[id]
 		if existing != nil {
 			rejection, effect.Submitted[index].IsExisting = nil, existing.Session != request.Session
