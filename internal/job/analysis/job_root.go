@@ -64,22 +64,21 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	}
 	result, err := dispatchUnit(ctx, spec, unit, environment)
 	result.Summary.Merge(report.Summary{DeferredError: recording.DescribeMissingExecutions(spec, tracePath)})
-	if lacksScheduleSearch(tracePath) {
+	if lacksScheduleSearch(spec, tracePath) {
 		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: sdktrace.TestedSchedules})
 	}
 	return result, err
 }
 
-// lacksScheduleSearch reports whether the trace at tracePath has several ranks whose classes were not searched,
-// and does not say so: an earlier release has recorded it, or another build has deferred the search or its races.
-func lacksScheduleSearch(tracePath string) bool {
+// lacksScheduleSearch reports whether spec.Target has not searched the schedules and placements of the trace at tracePath,
+// which does not state a bound itself. The search of another build rests on that build's recovery, oracle and engine.
+func lacksScheduleSearch(spec job.Spec, tracePath string) bool {
 	first, err := trace.ReadFileWithoutData(tracePath)
-	statesCoverage := func(entry sdktrace.ScheduleCoverage) bool {
-		return entry.Kind == sdktrace.ScheduleClasses || entry.Kind == sdktrace.ScheduleBound
+	statesBound := func(entry sdktrace.ScheduleCoverage) bool {
+		return entry.Kind == sdktrace.ScheduleBound && entry.Text == sdktrace.TestedSchedules
 	}
-	return err == nil && first.Target != "" && len(first.Checker) == 0 && first.Execution.Index == 0 &&
-		len(first.Processes) > len(first.Servers)+1 &&
-		(!slices.ContainsFunc(first.Execution.Coverage, statesCoverage) || first.Execution.HasDeferredRaces())
+	return err == nil && first.Target != "" && first.Target != spec.Target.String() && len(first.Checker) == 0 &&
+		!slices.ContainsFunc(first.Execution.Coverage, statesBound)
 }
 
 // startTrace sets the children of the unit that has stored the job's trace.

@@ -1,6 +1,5 @@
 #!/bin/sh
 # Bug: A stored single-rank trace of 0a65bac is PASSED, although its script fails in another placement
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd) || exit 2
 work_directory=$(mktemp -d) || exit 2

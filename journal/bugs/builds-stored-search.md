@@ -1,0 +1,10 @@
+# A stored trace passed on the search of another build
+
+- **Found by:** the independent test of changed builds, and that of operations, at 76ef93c.
+- **Symptom:** `check TRACE --target NEW` was `PASSED`, although the script failed on that build in another placement.
+- **Cause:** `lacksScheduleSearch` trusted the coverage in the trace whichever build had written it, and ignored traces of one rank.
+- **Fix:** a trace whose target differs from that of the job has the bound of the tested schedules. A job refuses the target of an earlier engine, so
+  this covers every trace that an earlier release has searched.
+- **Cost:** such a trace exits with 3 under `--require-complete`.
+- **Test:** `TestSearchOfAnotherBuildIsABound`; cases `builds/trace-keeps-the-search-of-another-build` and
+  `operations/earlier-single-rank-trace-passes`.
