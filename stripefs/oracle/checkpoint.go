@@ -8,7 +8,6 @@ import (
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/task"
-	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -126,8 +125,8 @@ func describeStep(step *checkpoint.Step) string {
 
 // checkRestore requires that Restore gives a rank its bytes. latest is the result of FindLatest, and step its calls.
 func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.Step, step *savedStep, rank int) error {
-	if j.replacement != nil {
-		return j.compareExtent(directory.path, latest, step, rank)
+	if j.replacement != nil && step != nil && !step.ranks[rank].isVerbatim {
+		return nil // BuildClientPhases reports the omission.
 	}
 	var restored *checkpoint.Step
 	read := rankRead{judge: j, directory: directory.path, rank: rank, function: checkpoint.Restore}
@@ -240,8 +239,8 @@ type stepReader interface {
 // checkListedStep requires that a step before the latest gives a rank its bytes. Without stepReader it
 // reads the extent, whose content is known only if the library stored the bytes verbatim.
 func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *savedStep, rank int) error {
-	if j.replacement != nil {
-		return j.compareExtent(directory, found, step, rank)
+	if j.replacement != nil && !step.ranks[rank].isVerbatim {
+		return nil // BuildClientPhases reports the omission.
 	}
 	read := rankRead{judge: j, directory: directory, rank: rank, function: checkpoint.ReadExtent}
 	reader, hasReader := any(found).(stepReader)
@@ -275,7 +274,10 @@ func (j judge) checkEncodedExtent(extent checkpoint.Extent, step *savedStep) err
 	}
 	var changed condition
 	for _, current := range file.content.listUpdates(extent.Offset, extent.Offset+extent.Length) {
-		if current.isInitial() || current.call.Parent == trace.None || j.trace.Calls[current.call.Parent].Offset <= step.number {
+		if current.isInitial() {
+			continue
+		}
+		if save := j.findSave(current.call); save == nil || save.Offset <= step.number {
 			continue
 		}
 		if step.durable.isAlwaysMet || slices.ContainsFunc(step.durable.events, func(event int32) bool { return event < current.call.Begin }) {

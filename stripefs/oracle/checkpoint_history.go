@@ -67,6 +67,9 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 	for index := range h.trace.Calls {
 		call := &h.trace.Calls[index]
 		step := stepsByCall[call.Parent]
+		if step != nil {
+			stepsByCall[int32(index)] = step // The library may group its calls with TraceCall.
+		}
 		if changesObject(call) {
 			h.indexChange(directories, call, step)
 		}
@@ -74,7 +77,7 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 		case (call.Created || call.Name == "rename") && !h.isLibraryCall(call):
 			programPlacements[call.FileID] = call
 		case call.Name == "rename" && step != nil && programPlacements[call.ReplacedID] != nil:
-			directories[h.trace.Calls[call.Parent].Path].addImportedSteps(step, programPlacements[call.ReplacedID])
+			directories[h.findSave(call).Path].addImportedSteps(step, programPlacements[call.ReplacedID])
 		case call.Name == "checkpoint":
 			if directories[call.Path] == nil {
 				directories[call.Path] = &checkpointDirectory{path: call.Path}
@@ -98,6 +101,16 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 		h.indexSteps(directory)
 	}
 	return directories
+}
+
+// findSave returns the Save in which call is made, or nil.
+func (h *history) findSave(call *trace.Call) *trace.Call {
+	for call.Parent != trace.None {
+		if call = &h.trace.Calls[call.Parent]; call.Name == "checkpoint" {
+			return call
+		}
+	}
+	return nil
 }
 
 func changesObject(call *trace.Call) bool {
@@ -188,13 +201,17 @@ func (h *history) indexSteps(directory *checkpointDirectory) {
 		step.superseded = directory.anyDurable
 		directory.anyDurable = h.uniteConditions(step.durable, step.superseded)
 	}
-	first, stepsByNumber := 0, map[int64]*savedStep{}
-	for index, step := range directory.steps {
-		// A number that does not increase means that the program has removed the checkpoint.
-		if first = max(first, index+1-max(step.keep, 1)); index > 0 && step.number <= directory.steps[index-1].number {
-			first = index
+	var listed []*savedStep
+	stepsByNumber := map[int64]*savedStep{}
+	for _, step := range directory.steps {
+		if last := len(listed) - 1; last >= 0 && step.number == listed[last].number && listed[last].hasFailed() {
+			listed = slices.Clip(listed[last].retained) // A retry succeeds only if the failed Save has not been committed.
+		} else if last >= 0 && step.number <= listed[last].number {
+			listed = nil // The program has removed the checkpoint.
 		}
-		step.retained, stepsByNumber[step.number] = directory.steps[first:index], step
+		listed = listed[max(0, len(listed)+1-max(step.keep, 1)):]
+		step.retained, stepsByNumber[step.number] = slices.Clip(listed), step
+		listed = append(listed, step)
 		for _, number := range step.declaredNumbers {
 			if declared := stepsByNumber[number]; declared != nil {
 				step.retained = append([]*savedStep{declared}, step.retained...)
@@ -202,6 +219,9 @@ func (h *history) indexSteps(directory *checkpointDirectory) {
 		}
 	}
 }
+
+// hasFailed reports whether the Save of s has succeeded on no rank.
+func (s *savedStep) hasFailed() bool { return !s.isMoved && !s.returned.isPossible() }
 
 // addEvent makes c also met by event, which is trace.None in the setup.
 func (c *condition) addEvent(event int32) {

@@ -36,6 +36,11 @@ type rankRead struct {
 
 // predictFailure returns the failure of readData if that follows from a comparison of the extent in found.
 func (r *rankRead) predictFailure(found *checkpoint.Step, step *savedStep) (err error) {
+	if r.replacement != nil {
+		err = r.compareExtent(r.directory, found, step, r.rank)
+		r.isIntact = err == nil
+		return err
+	}
 	saved, extent := step.ranks[r.rank], found.GetExtent(r.directory, r.rank)
 	if !saved.isVerbatim || extent.Length != int64(len(saved.call.Data)) {
 		return nil
@@ -90,7 +95,7 @@ func (r *rankRead) describeError(err error) error {
 		return r.newMismatchFailure()
 	}
 	err = wrapError(err, damageRestoreFailed, cmp.Or(r.extent.Path, r.directory))
-	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && r.isIntact {
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && r.isIntact && r.replacement == nil {
 		failure.Site = record.GetFunctionSite(r.function)
 		_, _ = r.readData(stripefs.NewLocalClient(libraryCallDisks{r.context, &failure.Site}))
 	}

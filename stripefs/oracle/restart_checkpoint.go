@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // describedChildCount is the number of names per subdirectory of a checkpoint that give features.
@@ -65,7 +66,11 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 		}
 		return buildCheckpointOracle(restarted, recovered)
 	}
-	return []task.Scenario{saveAgain, newScenario("save-later", (*checkpointRestart).describeRemainingFiles, (*checkpointRestart).saveLater)}
+	return []task.Scenario{
+		saveAgain,
+		newScenario("save-later", (*checkpointRestart).describeRemainingFiles, (*checkpointRestart).saveLater),
+		newScenario("save-same-size", (*checkpointRestart).describeInterruptedData, (*checkpointRestart).saveSameSize),
+	}
 }
 
 // newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last step.
@@ -154,7 +159,8 @@ func (r *checkpointRestart) describeDirectory() []string {
 	return features
 }
 
-// describeRemainingFiles tells apart the steps with a data file: listed, interrupted, and not yet pruned.
+// describeRemainingFiles tells apart the steps with a data file: listed, interrupted, and not yet pruned. The end of
+// the last Save is a feature too, because it has every step that the library never prunes.
 func (r *checkpointRestart) describeRemainingFiles() (features []string) {
 	if r.followsAbandonedStep {
 		return nil
@@ -166,6 +172,9 @@ func (r *checkpointRestart) describeRemainingFiles() (features []string) {
 			isListed := slices.ContainsFunc(listed, func(found checkpoint.Step) bool { return found.Number == step.number })
 			features = append(features, fmt.Sprint(step.getLayout(), isListed, !isListed && step == r.getLastStep()))
 		}
+	}
+	if r.hasMet(r.directory.steps[len(r.directory.steps)-1].returned) {
+		features = append(features, "follows the last Save in "+r.directory.path)
 	}
 	return features
 }
@@ -200,9 +209,17 @@ func (r *checkpointRestart) addListedSteps() (err error) {
 // saveStep saves prefix followed by bytes that no earlier step had.
 func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, keep int, prefix []byte) error {
 	data := append(slices.Clip(prefix), bytes.Repeat(fmt.Appendf(nil, "step %d of rank %d;", number, session.GetRank()), 8)...)
+	return r.saveData(session, number, keep, data)
+}
+
+func (r *checkpointRestart) saveData(session *stripefs.Session, number int64, keep int, data []byte) error {
 	options := checkpoint.Options{Directory: r.directory.path, Step: number, Layout: r.getLastStep().getLayout(), Keep: keep}
 	session.SetNextSite(record.GetFunctionSite(checkpoint.Save))
-	session.SetCallAmender(func(call *record.Call) { r.retention.addCall(number, call) })
+	amendOptions := workload.NewOptionsAmender(session, options)
+	session.SetCallAmender(func(call *record.Call) {
+		amendOptions(call)
+		r.retention.addCall(number, call)
+	})
 	err := checkpoint.Save(session, data, options)
 	if err == nil {
 		return nil

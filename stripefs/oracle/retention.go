@@ -9,6 +9,7 @@ import (
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
@@ -74,7 +75,13 @@ var listDeclaredKeeps = sync.OnceValue(func() []int {
 // directly, so its trace has only what the library declares.
 func (r *checkpointRestart) checkDeclaredKeep() error {
 	for _, step := range r.directory.steps {
-		if site := step.ranks[0].call.Site; step.keep == 0 || site == trace.None || !strings.HasSuffix(r.trace.Sites[site].File, ".go") {
+		if site := step.ranks[0].call.Site; site == trace.None || !strings.HasSuffix(r.trace.Sites[site].File, ".go") {
+			continue
+		}
+		if step.keep == 0 && !step.isMoved && listDeclaredKeeps()[1] == 0 {
+			return &task.LimitError{Reason: "Save does not declare Options.Keep with checkpoint.OptionsCall", Source: "the test for retention"}
+		}
+		if step.keep == 0 {
 			continue
 		}
 		for keep, declared := range listDeclaredKeeps() {
