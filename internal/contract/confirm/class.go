@@ -1,7 +1,6 @@
 package confirm
 
 import (
-	"bytes"
 	"cmp"
 	"path"
 	"slices"
@@ -154,7 +153,7 @@ func (x *classIndex) indexChanges() {
 			diskEvents[event.Call] = append(diskEvents[event.Call], int32(index))
 		}
 	}
-	pieces := map[int32][]piece{}
+	pieces := map[int32][]graph.DiskWrite{}
 	for _, c := range x.graph.ListChanges() {
 		call := &t.Calls[c.Call]
 		if c.Kind == graph.Tail {
@@ -173,7 +172,7 @@ func (x *classIndex) indexChanges() {
 			x.locateMetadata(&located, c.DirectoryIDs, diskEvents[c.Call])
 		default:
 			if _, isListed := pieces[c.Call]; !isListed {
-				pieces[c.Call] = listPieces(t, call.Data, diskEvents[c.Call])
+				pieces[c.Call] = graph.ListDiskWrites(t, call.Data, diskEvents[c.Call])
 			}
 			if events := diskEvents[c.Call]; len(events) > 0 {
 				located.stepIndex = x.findStep(c.Call, events[0])
@@ -196,54 +195,23 @@ func (x *classIndex) locateMetadata(located *locatedChange, directoryIDs []uint6
 		}
 		event := &t.Events[diskEvents[index]]
 		located.stepIndex = x.findStep(event.Call, diskEvents[index])
-		located.isGuaranteed = located.isGuaranteed && x.isJournaled(event)
+		// Any disk call of the request may hold the change.
+		located.isGuaranteed = located.isGuaranteed && !slices.ContainsFunc(diskEvents, func(other int32) bool {
+			return t.Events[other].Process == event.Process && !x.isJournaled(&t.Events[other])
+		})
 	}
 }
 
-// isJournaled reports whether event is a change of metadata that forces all earlier ones on its server.
+// isJournaled reports whether event is a change of metadata that forces all earlier ones on its server. That order
+// implies OrdersDirectory and SyncedRenames, so it is withdrawn with either.
 func (x *classIndex) isJournaled(event *trace.Event) bool {
-	return x.placement.HasLocalChanges && event.Op.IsDiskCall() && !event.Op.IsSync() && event.Op != trace.Write &&
+	kept := x.Trace.System.Guarantees
+	return x.placement.HasLocalChanges && kept.OrdersDirectory && kept.SyncedRenames != trace.NoRenames &&
+		event.Op.IsDiskCall() && !event.Op.IsSync() && event.Op != trace.Write &&
 		persistence.OrdersNames(x.Trace.Servers[event.Process].Model)
 }
 
-// piece is a disk write of the data of a call from offset on.
-type piece struct {
-	offset int
-	event  int32
-	// isAmbiguous means that another server has written equal data.
-	isAmbiguous bool
-}
-
-// listPieces returns the writes among the diskEvents of one call by offset, as far as they partition its data.
-func listPieces(t *trace.Trace, data []byte, diskEvents []int32) (pieces []piece) {
-	queues := make([][]int32, len(t.Servers))
-	for _, index := range diskEvents {
-		if event := &t.Events[index]; event.Op == trace.Write {
-			queues[event.Process] = append(queues[event.Process], index)
-		}
-	}
-	startsWithZeros := func(queue []int32) bool {
-		return len(queue) > 0 && len(bytes.Trim(t.Events[queue[0]].Data, "\x00")) == 0
-	}
-	for next := (piece{}); ; next.offset += len(t.Events[next.event].Data) {
-		isNext := func(queue []int32) bool {
-			return len(queue) > 0 && bytes.HasPrefix(data[next.offset:], t.Events[queue[0]].Data)
-		}
-		server := slices.IndexFunc(queues, isNext)
-		for ; server < 0; server = slices.IndexFunc(queues, isNext) {
-			padded := slices.IndexFunc(queues, startsWithZeros) // A server may fill the hole before its piece.
-			if padded < 0 {
-				return pieces
-			}
-			queues[padded] = queues[padded][1:]
-		}
-		next.isAmbiguous = next.isAmbiguous || slices.ContainsFunc(queues[server+1:], isNext)
-		next.event, queues[server] = queues[server][0], queues[server][1:]
-		pieces = append(pieces, next)
-	}
-}
-
-func (x *classIndex) locateData(located *locatedChange, c graph.Change, pieces []piece) {
+func (x *classIndex) locateData(located *locatedChange, c graph.Change, pieces []graph.DiskWrite) {
 	t, p := x.Trace, x.placement
 	if located.isData, located.syncTargets = true, []syncTarget{{c.FileID, wholeObject}}; p.StorageCount == 0 {
 		return
@@ -251,12 +219,12 @@ func (x *classIndex) locateData(located *locatedChange, c graph.Change, pieces [
 	at := x.locateFile(c.FileID)
 	if len(pieces) > 0 {
 		offset := int(c.Offset - t.Calls[c.Call].Offset)
-		written := pieces[max(0, sort.Search(len(pieces), func(index int) bool { return pieces[index].offset > offset })-1)]
-		server, end := int(t.Events[written.event].Process), written.offset+len(t.Events[written.event].Data)
+		written := pieces[max(0, sort.Search(len(pieces), func(index int) bool { return pieces[index].Offset > offset })-1)]
+		server, end := int(t.Events[written.Event].Process), written.Offset+len(t.Events[written.Event].Data)
 		at.offset = (server - p.ServerCount - at.object.recordedServer + p.StorageCount) % p.StorageCount
-		located.stepIndex = x.findStep(c.Call, written.event)
-		if p.HasLocalChanges && c.Kind == graph.Data && !written.isAmbiguous && offset < end && server >= p.ServerCount {
-			located.isGuaranteed = t.Servers[server].Model == "ext4-journal"
+		located.stepIndex = x.findStep(c.Call, written.Event)
+		if p.HasLocalChanges && c.Kind == graph.Data && !written.IsAmbiguous && offset < end && server >= p.ServerCount {
+			located.isGuaranteed = t.Servers[server].Model == "ext4-journal" && t.System.Guarantees.OrdersSector
 			located.needsSyncedLength = p.DiscardsUnsyncedData && persistence.ExposesStaleData(t.Servers[server].Model)
 			located.syncTargets = append(located.syncTargets, syncTarget{c.FileID, firstChunkPart + at.offset})
 		}

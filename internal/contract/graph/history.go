@@ -129,6 +129,7 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 	if h.guarantees.OrdersDirectory {
 		h.orderDirectories()
 	}
+	h.addWriteBounds()
 	for _, f := range h.files {
 		f.addSectors(h.sectorSize)
 	}

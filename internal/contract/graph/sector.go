@@ -154,6 +154,10 @@ func (f *file) addWrite(c *call, isRepeated bool, sectorSize int64) {
 			}
 		}
 		bounds := listBounds(inverted, start, end)
+		firstIndex, _ := slices.BinarySearch(c.writeBounds, start)
+		if endIndex, _ := slices.BinarySearch(c.writeBounds, end); firstIndex < endIndex {
+			bounds = slices.Compact(slices.Sorted(slices.Values(append(bounds, c.writeBounds[firstIndex:endIndex]...))))
+		}
 		for index, first := range bounds[:len(bounds)-1] {
 			isOptional := slices.ContainsFunc(inverted, func(e *extent) bool { return e.start <= first && first < e.end })
 			s.appendExtents(c, first, bounds[index+1], isOptional || isRepeated)
