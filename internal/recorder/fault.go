@@ -70,6 +70,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 			r.fault.execution.Kind = faults.PausedRestart
 			faults.ExtendDescription(&r.trace, r.fault.pauseDescription)
 		}
+		r.fault.execution.HasRacingHandler = job.RankCount > 1 && r.hasRunHandler()
 		r.removeFailedCalls()
 		r.trace.Workload = job.Workload
 		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/recorder/faults"
@@ -24,6 +25,9 @@ type rankFaultState struct {
 	requestNumber int
 	// pausedCalls are those in which the rank has counted a request.
 	pausedCalls []int32
+	// lastCall is the innermost call of the rank's last exchange, unless that had none.
+	lastCall    int32
+	hasLastCall bool
 }
 
 // runFunction calls function, and returns nil if the rank is killed. After a fault, a panic is the rank's error.
@@ -80,8 +84,9 @@ func (t *tracedRank) interceptSends(requests []wire.Request) error {
 		r.addFaultMark(t.process, t.getCurrentCall(), trace.RankKill, description)
 		t.isKilled = true
 	case r.isAfterFault() && t.operationID != t.waitingOperationID && t.isPolling():
-		t.isKilled = true // A batch system would end the job.
+		t.isKilled, r.fault.execution.HasEndedPoll = true, true // A batch system would end the job.
 	}
+	t.lastCall, t.hasLastCall = t.getCurrentCall(), len(t.openCalls) > 0
 	return t.unwindIfKilled()
 }
 
@@ -110,10 +115,38 @@ func (t *tracedRank) pauseIfDue() {
 	}
 }
 
-// isPolling counts an operation, and reports whether the ranks have made far more than the baseline has exchanges.
+// isPolling counts the rank's last operation if it can be a poll for another rank, and reports whether the ranks have made
+// far more of those than the baseline has exchanges. A poll is a read, or a refused call on a name.
 func (t *tracedRank) isPolling() bool {
-	t.recorder.fault.exchangeLimit--
-	return t.recorder.fault.exchangeLimit < 0
+	r := t.recorder
+	if len(r.ranks) == 1 {
+		return false
+	}
+	if t.hasLastCall {
+		name, hasFailed := strings.CutPrefix(r.trace.Calls[t.lastCall].Name, trace.FailedPrefix)
+		if slices.Contains([]string{"write", "truncate", "fsync", "fsync_dir", "barrier"}, name) || !hasFailed && slices.Contains(changeNames, name) {
+			return false
+		}
+	}
+	r.fault.exchangeLimit--
+	return r.fault.exchangeLimit < 0
+}
+
+// hasRunHandler reports whether a rank has continued after one of its outermost calls has failed.
+func (r *recorder) hasRunHandler() bool {
+	hasFailed := map[int32]bool{}
+	for index := range r.trace.Events {
+		event := &r.trace.Events[index]
+		switch {
+		case event.IsFaultMark(trace.NextJob):
+			return false
+		case hasFailed[event.Process] && (event.Op == trace.CallBegin || event.Op == trace.Mark && event.Offset != trace.FaultOffset):
+			return true
+		case event.Op == trace.CallEnd && r.trace.Calls[event.Call].Parent == trace.None && r.trace.Calls[event.Call].HasFailed():
+			hasFailed[event.Process] = true
+		}
+	}
+	return false
 }
 
 // checkProgress returns an error if the rank has been waiting in one operation for too long since the fault.

@@ -9,9 +9,11 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/recorder/remote"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -30,8 +32,11 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	if _, isTraced := rank.(*tracedRank); isTraced { // The last value of a variable counts.
 		command.Env = slices.Insert(command.Env, 0, invocation.DeclarationVariable+"={}")
 	}
+	var panics panicDetector
 	if !IsFurtherExecution(rank) {
 		command.Stdout, command.Stderr = output, output
+	} else if IsInFaultSearch(rank) {
+		command.Stderr, command.WaitDelay = &panics, time.Second // A child of the program may keep the pipe open.
 	}
 	command.ExtraFiles = []*os.File{childSocket}
 	if err := errors.Join(command.Start(), childSocket.Close()); err != nil {
@@ -48,7 +53,10 @@ func RunProgram(ctx context.Context, rank Rank, arguments []string, output io.Wr
 	if err != nil {
 		return err
 	}
-	if err := command.Wait(); err != nil {
+	if err := command.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		if traced, isTraced := rank.(*tracedRank); isTraced && panics.message != "" && traced.recorder.isAfterFault() && !traced.isKilled {
+			return consequenceError{fmt.Errorf("%s: %s", arguments[0], panics.message), traced.process, trace.ProgramBugDamage}
+		}
 		return fmt.Errorf("%s: %w", arguments[0], err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"syscall"
@@ -63,8 +64,14 @@ func getDamage(err error) string {
 	_, isRenameError := errors.AsType[*os.LinkError](err)
 	if _, isRestoreError := errors.AsType[restoreError](err); isRestoreError {
 		return trace.RestoreDamage
-	} else if !isRefusal && !isRenameError && script.IsInterpreterError(err) {
+	} else if isInvalidCall(err) || !isRefusal && !isRenameError && script.IsInterpreterError(err) {
 		return trace.ProgramBugDamage
 	}
 	return ""
+}
+
+// isInvalidCall reports whether err rejects the arguments of a call, which no fault causes.
+func isInvalidCall(err error) bool {
+	isCause := func(cause error) bool { return errors.Is(err, cause) }
+	return slices.ContainsFunc([]error{syscall.EINVAL, syscall.EBADF, syscall.EFBIG, syscall.ENAMETOOLONG, fs.ErrInvalid}, isCause)
 }

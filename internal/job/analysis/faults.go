@@ -137,6 +137,7 @@ func (a faultArguments) buildRequest(
 		workload = workload.ReplaceModels(spec.Options.SuiteMetadataModel, spec.Options.SuiteStorageModel)
 		workload.Script = strings.Replace(workload.Script, "\n", " --faults "+strings.Join(request.Kinds, ",")+"\n", 1)
 		request.Workload, request.Servers, request.SampleSize = workload.GetSource(), workload.ListServers(), workload.FaultSampleSize
+		request.IsInSuite = true
 		return workload, request, nil
 	}
 	tracePath, err := environment.GetBlobPath(ctx, a.Trace)
@@ -152,9 +153,8 @@ func (a faultArguments) buildRequest(
 
 // addFaults is addWorkload for the results of ScreenFaults.
 func (u *suiteUnit) addFaults(index int, workload suite.Workload, screened protocol.FaultResult, err error) error {
-	if screened.HasFailedBaseline && workload.Name == "" { // The job's other units report the findings.
+	if screened.HasFailedBaseline && workload.Name == "" {
 		u.addUnexplorable(failedBaselineReason, big.NewInt(1))
-		return nil
 	}
 	findings, err := u.addWorkload(index, workload, nil, screened.ScreenResult, err)
 	for _, repeated := range screened.Repetitions {

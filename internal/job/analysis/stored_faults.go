@@ -44,7 +44,8 @@ func executeStoredFaults(ctx context.Context, spec job.Spec, _ job.Unit, environ
 		return dispatchUnit(ctx, spec, unit, scratch)
 	})
 	if len(baseline.Findings)+len(baseline.Unexplorable) > 0 {
-		return job.Result{Summary: summarizeUnexplorable(failedBaselineReason, big.NewInt(1))}, err
+		// The baseline has the production servers, so no other execution need have its findings. Their blobs were temporary.
+		return job.Result{Summary: summarizeUnexplorable(failedBaselineReason, big.NewInt(1)), Children: units[:1]}, err
 	}
 	return job.Result{Summary: report.Summary{States: baseline.States, Statistics: baseline.Statistics}, Children: units[1:], Error: message}, err
 }

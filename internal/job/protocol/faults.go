@@ -8,6 +8,7 @@ type FaultRequest struct {
 	Kinds []string
 	// SampleSize, unless 0, replaces the list of faults by a sample.
 	SampleSize int
+	IsInSuite  bool
 	// Start and End delimit the range. End 0 stands for all faults, and the baseline.
 	Start, End int
 }

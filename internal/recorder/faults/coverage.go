@@ -25,5 +25,11 @@ func (l FaultList) ListCoverage(execution *Execution) []report.CoverageEntry {
 		const format = "on the images that lose, tear or keep one disk call where a restarted server has over %d crash states"
 		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: fmt.Sprintf(format, StateLimit)})
 	}
+	if execution.HasRacingHandler && !l.IsTest {
+		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: "in the tested schedules of its error handlers"})
+	}
+	if execution.HasEndedPoll && !l.IsTest {
+		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: "up to a poll that has not ended after a fault"})
+	}
 	return summary.Coverage
 }

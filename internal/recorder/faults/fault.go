@@ -75,6 +75,10 @@ type Execution struct {
 	Pauses []Pause
 	// RetryCount counts the repetitions of a disk call that has failed without an effect, in the same client call.
 	RetryCount int
+	// HasRacingHandler means that one of several ranks has continued after a failed call. No search of schedules covers that code.
+	HasRacingHandler bool
+	// HasEndedPoll means that the recorder has killed a rank which was polling for another, so the code after its poll has not run.
+	HasEndedPoll bool
 }
 
 // RecordFunction records a job on new servers. Its first call must be that for the baseline, with the zero Fault.
@@ -115,6 +119,8 @@ type FaultList struct {
 	Faults []Fault
 	// IsBounded is whether a server has more than StateLimit crash states at some position.
 	IsBounded bool
+	// IsTest means that the workload belongs to a suite, which makes no claim about its script.
+	IsTest bool
 }
 
 // ListFaults returns the faults of the given kinds. A ServerLoss, which has no other fault, is the first.

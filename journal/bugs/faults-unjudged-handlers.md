@@ -1,0 +1,12 @@
+# `--faults` passed error handlers that it had not run
+
+- **Found by:** the independent test of stripefs, and that of usage, at 76ef93c.
+- **Symptom:** a handler of over 1,000 calls, one with an invalid argument, and one with a race were all `PASSED`.
+- **Cause:** the limit for polls on a dead rank counted all calls, also of a single rank, and left no mark. `getDamage` took every errno for a result
+  of the fault. The verdict ignored that a fault has one schedule.
+- **Fix:** only reads and refused calls on names count, only with several ranks, and the kill is a bound of the verdict. `EINVAL`, `EBADF`, `EFBIG`,
+  `ENAMETOOLONG`, invalid options of `Save` and panics of the Go runtime are findings. A handler in a job of several ranks is a bound too: its
+  schedules are not searched.
+- **Cost:** a handler that never ends runs up to the limit of 250,000 calls, for about 20 s.
+- **Test:** `TestErrorHandlersAreJudged`, `TestPanicDetectorFindsOnlyPanicsOfTheRuntime`; cases `stripefs/long-error-handler-is-killed-and-passes`,
+  `stripefs/invalid-call-in-error-handler-passes` and `usage/fault-race-passes`.

@@ -1,0 +1,46 @@
+package mutants
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// handlerScript takes the number of ranks, and the handler of a failed mkdir on rank 0.
+const handlerScript = `
+ranks = %d
+def run(io, rank):
+    if rank == 0 and io.attempt(io.mkdir, "/out") != None:
+        %s
+def check(io):
+    if io.exists("/wrong"):
+        fail("the handler has reached its end")
+`
+
+func TestErrorHandlersAreJudged(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	for name, test := range map[string]struct {
+		rankCount, status int
+		handler, bound    string
+	}{
+		"long loop of reads":  {1, exitFailed, `[io.exists("/out") for _ in range(1500)]; io.mkdir("/wrong")`, ""},
+		"long loop of syncs":  {2, exitFailed, `[io.fsync_dir("/") for _ in range(1500)]; io.mkdir("/wrong")`, "error handlers"},
+		"closed handle":       {1, exitFailed, `file = io.create("/log"); io.close(file); io.write(file, 0, "a")`, ""},
+		"unknown layout":      {1, exitFailed, `io.checkpoint("/spare", 1, "a", layout="striped")`, ""},
+		"correct handler":     {1, exitPassed, `io.mkdir("/spare")`, ""},
+		"handler that races":  {2, exitPassed, `io.mkdir("/spare")`, "error handlers"},
+		"poll that is killed": {2, exitPassed, `[io.exists("/out") for _ in range(1500)]; io.mkdir("/wrong")`, "a poll"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scriptPath := writeWorkload(t, fmt.Sprintf(handlerScript, test.rankCount, test.handler))
+			bound := runCheck(t, test.status, "--faults", "io-error", "--fail-fast", "--skip-fix-tests", scriptPath)[0].DescribeBound()
+			if test.status == exitPassed && (!strings.Contains(bound, test.bound) || test.bound == "" && bound != "") {
+				t.Errorf("the bound is %q, expected %q", bound, test.bound)
+			}
+		})
+	}
+}
