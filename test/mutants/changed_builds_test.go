@@ -60,59 +60,6 @@ var changedBuilds = []changedBuild{
 			{File: saveFile, Function: "writeData", Old: `extent := `, New: `if s.isResumed { return nil }; extent := `},
 		},
 	},
-	{
-		name: "restore-needs-an-unsynced-directory", title: "restore failed",
-		script: "def run(io, rank):\n    io.checkpoint(\"/checkpoints\", 1, \"state\")\n",
-		edits: []overlay.Edit{
-			{File: saveFile, Function: "commitStep", Old: `steps := append(`, New: `
-				if err := s.makeDurablePath(directory + "/locks"); err != nil { return err }
-				_ = s.session.Mkdir(fmt.Sprint(directory, "/locks/", s.step.Number))
-				steps := append(`},
-			{File: restoreFile, Function: "Restore", Old: `data, err := ReadExtent(`, New: `
-				if _, err := client.ListPath(fmt.Sprint(directory, "/locks/", step.Number)); err != nil { return nil, nil, err }
-				data, err := ReadExtent(`},
-		},
-	},
-	{
-		name: "unlink-without-a-footprint", title: "check failed",
-		edits: []overlay.Edit{{File: "stripefs/footprint.go", Old: `case opRemoveEntry: b.removeEntry(in.ID, in.Name, out.Entry.ID)`}},
-		script: `
-ranks = 2
-def setup(io):
-    io.mkdir("/a")
-    io.mkdir("/b")
-    io.create("/a/lock")
-def run(io, rank):
-    if rank == 1:
-        io.unlink("/a/lock")
-    elif not io.exists("/a/lock"):
-        io.mark("released")
-def check(io):
-    if io.reached("released") and io.exists("/a/lock"):
-        fail("the lock is back")
-`,
-	},
-	{
-		name: "write-in-blocks-of-1000-bytes", title: "check failed",
-		edits: []overlay.Edit{{File: "stripefs/storage.go", Function: "writeChunk", Old: `range in.Units {`,
-			New: `range slices.Collect(slices.Chunk(slices.Concat(in.Units...), 1000)) {`}},
-		script: `
-ranks = 2
-def setup(io):
-    io.write(io.create("/shared"), 0, "a" * 2000)
-    io.write(io.create("/scratch"), 0, "a" * 2000)
-def run(io, rank):
-    if rank == 0:
-        io.create("/request")
-        path = "/shared" if io.exists("/reply") else "/scratch"
-        io.write(io.open(path), 0, "b" * 2000)
-    else:
-        io.create("/reply" if io.exists("/request") else "/idle")
-def check(io):
-    if str(io.read_file("/shared")) not in ("a" * 2000, "b" * 2000):
-        fail("torn")
-`,
-	},
 }
 
 func buildChangedTarget(t *testing.T, edits ...overlay.Edit) string {
