@@ -29,6 +29,8 @@ type plan struct {
 	delaysSyncStarts bool
 	// timerResumeCount, unless 0, fires a server's timers when a request waits again after that many waits.
 	timerResumeCount int
+	// hasProductionServers selects Job.StartRestartableServers.
+	hasProductionServers bool
 	// stallSeed, unless 0, selects random long delays.
 	stallSeed uint64
 	// idleRequestLimit is that of recorder.detectPolling.
@@ -66,6 +68,7 @@ func (p plan) describePlan(ordersSteps, movesDirectories, movesFiles bool) strin
 		{p.timers == reversedTimers, "the longest timer of each server fires after every request"},
 		{p.delaysSyncStarts, "concurrent syncs start late"},
 		{p.timerResumeCount > 0, fmt.Sprintf("background work runs during wait %d of a request", p.timerResumeCount+1)},
+		{p.hasProductionServers, "the servers and clients use their production protocol"},
 		{p.hasIdlePeriod, "periodic tasks continue long after the last call"},
 	} {
 		if difference.applies {

@@ -13,6 +13,8 @@ type Selector interface {
 	// HasNewStorageFailure explores the file system's layer of recorded. It reports whether an assertion fails that has
 	// failed in no earlier call, or whether that is too costly to tell.
 	HasNewStorageFailure(recorded *Trace) bool
+	// HasProgramFailure reports whether a short exploration of recorded finds a failure above the file system's layer.
+	HasProgramFailure(recorded *Trace) bool
 	// HasStorageLimit reports whether HasNewStorageFailure has found a crash that is unexplorable with any run budget.
 	HasStorageLimit() bool
 }
@@ -26,6 +28,8 @@ type Selection struct {
 	Executions []*Trace
 	// CoversProgram means that no execution within the bound of the search has another failure of the program.
 	CoversProgram bool
+	// HasFailure means that the first execution or one of Executions has a failure of the program.
+	HasFailure bool
 	// Errors and Coverage are those of trace.Execution.
 	Errors   []string
 	Coverage []trace.ScheduleCoverage

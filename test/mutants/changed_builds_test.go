@@ -60,6 +60,36 @@ var changedBuilds = []changedBuild{
 			{File: saveFile, Function: "writeData", Old: `extent := `, New: `if s.isResumed { return nil }; extent := `},
 		},
 	},
+	{
+		name: "production-server-skips-a-directory-sync", title: "durable name lost",
+		script: "def run(io, rank):\n    io.mkdir(\"/out\")\n    io.fsync_dir(\"/\")\n",
+		edits: []overlay.Edit{{File: "stripefs/client_network.go", Function: "newEnvelope", Old: `if in.Operation == opTrimChunk &&`,
+			New: `if in.Operation == opSyncDirectory { in.Operation = opList; envelope.message = encodeValue(in) }
+				if in.Operation == opTrimChunk &&`}},
+	},
+	{
+		name: "listing-without-its-footprint", title: "check failed",
+		edits: []overlay.Edit{
+			{File: "stripefs/footprint.go", Old: `b.addAccess(instrument.UpdateAccess, directory.getVariable(listingVariable))`},
+		},
+		script: `
+ranks = 2
+def setup(io):
+    io.mkdir("/in")
+    io.mkdir("/out")
+    io.mkdir("/other")
+def run(io, rank):
+    if rank == 1:
+        for index in range(3):
+            io.exists("/in/none")
+        io.mkdir("/in/item")
+    else:
+        io.mark("seen" if len(io.list_dir("/in")) == 1 else "empty")
+def check(io):
+    if io.reached("seen") and not io.exists("/in/item"):
+        fail("the item is lost")
+`,
+	},
 }
 
 func buildChangedTarget(t *testing.T, edits ...overlay.Edit) string {

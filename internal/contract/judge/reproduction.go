@@ -24,6 +24,11 @@ const (
 
 func isClientLayer(layer task.Layer) bool { return layer.GetIndex() > task.Filesystem.GetIndex() }
 
+// isNeededByClients reports whether phase is above the file system's layer, or changes the disks that such a phase reads.
+func isNeededByClients(phase task.Phase) bool {
+	return isClientLayer(phase.Layer) || phase.AllowsWrites && phase.IsPrerequisite
+}
+
 func (o Oracle) openExecution(recorded *trace.Trace) (*persistence.Graph, task.Program, error) {
 	g, err := persistence.Build(recorded)
 	if err != nil {
@@ -108,8 +113,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int) (isExplored b
 		return true, err
 	}
 	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
-		isReadByClients := phase.AllowsWrites && phase.IsPrerequisite
-		return !isClientLayer(phase.Layer) && !isReadByClients && !e.hasStrongerContract()
+		return !isNeededByClients(phase) && !e.hasStrongerContract()
 	})
 	table := guard.NewTable(g)
 	factor := min(e.selector.getRunBudget()/explore.DefaultRunBudget, 1<<20)

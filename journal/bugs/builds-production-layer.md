@@ -1,0 +1,8 @@
+# A default job never ran the production servers
+
+- **Found by:** the independent test of changed builds at 76ef93c.
+- **Symptom:** a server of `stripefs serve` that skipped an `fsync` was `PASSED`, and `UNKNOWN` without a finding under `--faults`.
+- **Cause:** only executions with faults used `StartRestartableServers`, and the job dropped the findings of their baseline.
+- **Fix:** every job with a selector judges one more race, on those servers. A failing baseline reports its findings.
+- **Cost:** one more recording and exploration per job. A Go program without `--executions` runs once, and so still omits the layer.
+- **Test:** `TestVerdictOfAChangedBuild`; case `builds/bug-in-the-production-server-has-no-finding`.
