@@ -61,6 +61,11 @@ type checkpointDirectory struct {
 }
 
 func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
+	return h.indexCheckpointsAfter(func(string) *trace.Call { return nil })
+}
+
+// indexCheckpointsAfter takes a function that returns the call which has put steps without a Save into a directory, or nil.
+func (h *history) indexCheckpointsAfter(findImport func(directory string) *trace.Call) map[string]*checkpointDirectory {
 	directories := map[string]*checkpointDirectory{}
 	stepsByCall := map[int32]*savedStep{}
 	programPlacements := map[uint64]*trace.Call{} // By file ID.
@@ -82,7 +87,10 @@ func (h *history) indexCheckpoints() map[string]*checkpointDirectory {
 			if directories[call.Path] == nil {
 				directories[call.Path] = &checkpointDirectory{path: call.Path}
 			}
-			stepsByCall[int32(index)] = directories[call.Path].addCall(call, h.faults.mayHaveFailed(call))
+			step = directories[call.Path].addCall(call, h.faults.mayHaveFailed(call))
+			if stepsByCall[int32(index)] = step; len(directories[call.Path].steps) == 1 && findImport(call.Path) != nil {
+				directories[call.Path].addImportedSteps(step, findImport(call.Path))
+			}
 		case call.Name == "write" && step != nil:
 			saved := &step.ranks[max(call.Rank, 0)]
 			saved.isVerbatim = saved.isVerbatim || bytes.Equal(call.Data, saved.call.Data)

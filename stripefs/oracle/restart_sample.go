@@ -78,6 +78,15 @@ func (h *history) buildSampledPhases(restarted *trace.Trace, isSelected func(fil
 
 // buildFileOracle evaluates a result of recordUse under the contract that stripefs promises.
 func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+	hasKnownContent := map[uint64]bool{}
+	for _, call := range t.Calls {
+		hasKnownContent[call.FileID] = hasKnownContent[call.FileID] || call.Name == "write"
+	}
+	return buildSelectedFileOracle(t, hasKnownContent)
+}
+
+// buildSelectedFileOracle judges all names, and the data of the files whose ID isSelected.
+func buildSelectedFileOracle(t *trace.Trace, isSelected map[uint64]bool) ([]task.Phase, error) {
 	indexed, err := trace.IndexTrace(t)
 	if err != nil {
 		return nil, err
@@ -89,15 +98,20 @@ func buildFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
 	for _, file := range h.objectList {
 		file.content.samplesHoles = file.content.exceedsHoleLimit(file.content.writtenEnd)
 	}
-	hasKnownContent := map[uint64]bool{}
-	for _, call := range t.Calls {
-		hasKnownContent[call.FileID] = hasKnownContent[call.FileID] || call.Name == "write"
-	}
-	return h.buildSampledPhases(t, func(file *object) bool { return hasKnownContent[file.id] }), nil
+	return h.buildSampledPhases(t, func(file *object) bool { return isSelected[file.id] }), nil
 }
 
 // buildCheckpointOracle evaluates the checkpoint calls of a second trace.
 func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
+	h, err := buildCallHistory(t)
+	if err != nil {
+		return nil, err
+	}
+	return append([]task.Phase{h.buildStartPhase()}, h.buildCheckpointPhases(h.indexCheckpoints())...), nil
+}
+
+// buildCallHistory returns the history of a second trace without its files.
+func buildCallHistory(t *trace.Trace) (*history, error) {
 	withoutCalls := *t // The trace does not say where its old files come from.
 	withoutCalls.Calls = nil
 	indexed, err := trace.IndexTrace(&withoutCalls)
@@ -109,7 +123,7 @@ func buildCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error)
 		return nil, err
 	}
 	h.trace = t
-	return append([]task.Phase{h.buildStartPhase()}, h.buildCheckpointPhases(h.indexCheckpoints())...), nil
+	return h, nil
 }
 
 // listRelevantObjects returns the objects that recovery has trimmed or written, then those that it has

@@ -90,6 +90,30 @@ def check(io):
         fail("the item is lost")
 `,
 	},
+	{
+		name: "truncate-to-a-sector-boundary-after-a-start", title: "size too large",
+		edits: []overlay.Edit{{File: "stripefs/client_data.go", Function: "Truncate", Old: `size int64) error {`,
+			New: `size int64) error { if size == 512 { return nil };`}},
+		script: `
+def run(io, rank):
+    file = io.create("/log")
+    for index in range(12):
+        io.write(file, 50 * index, "x" * 50)
+def restart(io):
+    if io.exists("/log") and io.size("/log") > 512:
+        io.truncate(io.open("/log"), 512)
+`,
+	},
+	{
+		name: "save-in-restart-does-not-sync-its-data", title: "checkpoint corrupt",
+		edits: []overlay.Edit{{File: saveFile, Function: "writeData", Old: `return file.Sync()`, New: `return nil`}},
+		script: `
+def run(io, rank):
+    io.mkdir("/started")
+def restart(io):
+    io.attempt(io.checkpoint, "/checkpoints", 1, "state")
+`,
+	},
 }
 
 func buildChangedTarget(t *testing.T, edits ...overlay.Edit) string {

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -232,7 +233,9 @@ func (a *explanationAudit) compareSamples(samples []sample) error {
 		switch fails, isExplored := a.explanation.PredictVerdict(s.Pair); {
 		case !isExplored:
 		case !fails && len(s.Verdict.Failures) > 0 && !a.isReportedSample(s.Verdict.Failures[0]):
-			return a.describeDisagreement(s.Pair, "passes", s.Verdict)
+			if isExplained, err := a.blameRestartCalls(s); err != nil || !isExplained {
+				return cmp.Or(err, a.describeDisagreement(s.Pair, "passes", s.Verdict))
+			}
 		case !fails && len(s.Verdict.Limits) > 0:
 			table := guard.NewTable(a.graph)
 			if err := a.explanation.AddLimits(s.Verdict.Limits[:1], table.Export([]guard.Guard{table.NewSingleton(s.Pair)})); err != nil {
@@ -244,6 +247,29 @@ func (a *explanationAudit) compareSamples(samples []sample) error {
 		}
 	}
 	return nil
+}
+
+// blameRestartCalls reports whether the build breaks a contract after a restart. The classes run the script's restart on a model
+// that keeps the contracts, so a whole image can then fail where its class passes. It adds the finding if the job lacks one.
+func (a *explanationAudit) blameRestartCalls(s sample) (isExplained bool, err error) {
+	isOfBuild := func(found report.Finding) bool { return isRestartFinding(found) && found.Layer != string(task.Application) }
+	if s.Verdict.Failures[0].Layer != task.Application || a.replayWithChecker != nil {
+		return false, nil
+	}
+	if isExplained = slices.ContainsFunc(a.summary.Findings, isOfBuild); isExplained || a.isAuditUnit {
+		return isExplained, nil
+	}
+	if err := a.startAuditor(); err != nil {
+		return false, err
+	}
+	searched, err := a.auditor.SearchLifecycle(protocol.LifecycleRequest{ScriptCallCrash: s.Pair, RunBudget: a.spec.Options.RunBudget})
+	if err == nil {
+		err = a.addLifecycleResult(a.explanation, searched)
+	}
+	if err == nil {
+		err = a.confirmFindings(a.explanation.Categories)
+	}
+	return slices.ContainsFunc(a.summary.Findings, isOfBuild), err
 }
 
 // findMessage returns the message of the finding that has the state of pair.

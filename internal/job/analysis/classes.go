@@ -30,6 +30,8 @@ const (
 // classUnit is one unit of the class engine before the tally. A small job explores, explains, audits
 // and starts to count in its root unit. A large one explores, replays and counts its total side by side, and then joins.
 type classUnit struct {
+	// isAuditUnit means that the unit cannot add a finding, because another one counts the states.
+	isAuditUnit bool
 	ctx         context.Context
 	spec        job.Spec
 	environment job.Environment

@@ -142,6 +142,7 @@ func (u *classUnit) executeLifecycle(loaded loadedExplanation) (job.Result, erro
 }
 
 func (u *classUnit) executeAudit(loaded loadedExplanation) (_ job.Result, err error) {
+	u.isAuditUnit = true
 	a := u.newAudit(loaded.explanation)
 	if loaded.audit.Index == 0 {
 		err = a.auditProjection()

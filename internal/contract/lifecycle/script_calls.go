@@ -1,0 +1,139 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/task"
+)
+
+// This file runs the scenarios with task.Scenario.MakesScriptCalls. Their calls depend on the first crash in ways that no
+// feature predicts, so each run is judged at its end, and at every second crash if it reaches new code.
+
+const (
+	// scriptKillLimit is the number of client calls after which a kill is a first crash.
+	scriptKillLimit = 128
+	// scriptCallSizeLimit ends the runs of one scenario once their sizes, in nodes of both graphs, add up to it.
+	scriptCallSizeLimit = 400_000
+	// Up to scriptExplorationLimit runs of at most exploredNodeLimit nodes get all their second crashes.
+	scriptExplorationLimit, exploredNodeLimit = 16, 20_000
+)
+
+// listKillEvents returns the ends of the client calls that change a disk, or a part of them that is evenly spread.
+func listKillEvents(t *trace.Trace) (selected []int32) {
+	var ends []int32
+	for index := range t.Events {
+		if event := &t.Events[index]; event.Op.IsDiskCall() && !event.Op.IsSync() && event.Call != trace.None {
+			ends = append(ends, max(int32(index), t.Calls[event.Call].End))
+		}
+	}
+	slices.Sort(ends)
+	ends = slices.Compact(ends)
+	count := min(len(ends), scriptKillLimit)
+	for index := range count {
+		selected = append(selected, ends[(index+1)*len(ends)/count-1])
+	}
+	return selected
+}
+
+// runScriptCalls runs each such scenario after candidates, and after the kills of listKillEvents. Those of the file system's layer
+// test the model on which the classes run restart, so they run only if usesModel.
+func (s *search) runScriptCalls(candidates []persistence.Set, usesModel bool) {
+	if s.isFurtherExecution() || s.graph.Trace.Workload.TestsOnlyApplication {
+		return
+	}
+	for index := range s.program.Scenarios {
+		if scenario := &s.program.Scenarios[index]; scenario.MakesScriptCalls && (usesModel || scenario.Layer != task.Filesystem) {
+			s.runScriptScenario(s.selectRanks(scenario, nil), candidates)
+		}
+	}
+}
+
+func (s *search) runScriptScenario(scenario *scenarioView, candidates []persistence.Set) {
+	kills, isKnown := listKillEvents(s.graph.Trace), map[string]bool{}
+	totalSize, explorationCount := int64(0), 0
+	for index := range 1 + len(candidates) + len(kills) {
+		if totalSize > scriptCallSizeLimit || s.err != nil || s.followsFinding(*scenario.Scenario) {
+			return
+		}
+		var crash persistence.Set
+		switch {
+		case index == 0:
+			crash = buildFinalCrashes(s.graph)[0]
+		case index <= len(candidates):
+			crash = candidates[index-1]
+		default:
+			crash = buildCrash(s.graph, []persistence.Node{s.graph.GetEventNode(kills[index-1-len(candidates)])}, nil)
+		}
+		if !addKeys(isKnown, s.builder.Hash(crash).String()) {
+			continue
+		}
+		second, hasFailure := s.judgeScriptCalls(crash, scenario)
+		if totalSize += s.initialSize + int64(crash.CountNodes()); second == nil {
+			continue
+		}
+		nodeCount := second.graph.GetNodeCount()
+		totalSize += int64(nodeCount)
+		if !hasFailure && explorationCount < scriptExplorationLimit && nodeCount <= exploredNodeLimit && addKeys(isKnown, second.listCodePaths()...) {
+			explorationCount++
+			s.restartAfter(crash, scenario)
+		}
+	}
+}
+
+// addKeys reports whether one of keys is new.
+func addKeys(isKnown map[string]bool, keys ...string) bool {
+	count := len(isKnown)
+	for _, key := range keys {
+		isKnown[key] = true
+	}
+	return len(isKnown) > count
+}
+
+// judgeScriptCalls records scenario after crash, and reports it if a stop at its end fails. second is nil after a failure or a
+// limit of the recording. A limit is no verdict: the script's restart has the same one.
+func (s *search) judgeScriptCalls(crash persistence.Set, scenario *scenarioView) (second *secondTrace, hasFailure bool) {
+	second, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), scenario)
+	if second != nil {
+		if s.err = second.buildGraph(); s.err != nil {
+			return nil, false
+		}
+		stop := buildFinalCrashes(second.graph)[1]
+		result, _ = replayImage(image.NewBuilder(second.graph).Build(stop), "", second.program, newCutPredicate(second.graph, stop))
+	}
+	if hasFailure = len(result.Failures) > 0; hasFailure {
+		s.restartAfter(crash, scenario)
+	}
+	return second, hasFailure
+}
+
+// listCodePaths returns each line of a server that changes or syncs a disk in s, with the lines of its client calls. Above the
+// file system's layer, it returns only the lines of a library's calls.
+func (s *secondTrace) listCodePaths() (paths []string) {
+	t := s.graph.Trace
+	for index := range t.Events {
+		event := &t.Events[index]
+		if !event.Op.IsDiskCall() || event.Call == trace.None {
+			continue
+		}
+		call := &t.Calls[event.Call]
+		if s.scenario.Layer == task.Filesystem {
+			paths = append(paths, fmt.Sprint(getSite(t, call.Site), getSite(t, event.Site), event.Op))
+		} else if call.Parent != trace.None {
+			paths = append(paths, fmt.Sprint(getSite(t, call.Site), getSite(t, t.Calls[call.Parent].Site)))
+		}
+	}
+	return paths
+}
+
+// searchScriptCalls is runScriptCalls for one crash.
+func (s *search) searchScriptCalls(crash persistence.Set) {
+	for index := range s.program.Scenarios {
+		if scenario := &s.program.Scenarios[index]; scenario.MakesScriptCalls && s.err == nil {
+			s.judgeScriptCalls(crash, s.selectRanks(scenario, nil))
+		}
+	}
+}
