@@ -14,8 +14,9 @@ type clientNetwork struct {
 	isPieceNetwork bool
 	// isPeer is whether the client is a server, whose chunk accesses belong to no file.
 	isPeer bool
-	// fence is zero unless the client holds one.
-	fence fence
+	// fence is zero unless the client holds one, or sharesFence and waits for the counts of rank 0.
+	fence       fence
+	sharesFence bool
 	attemptState
 	write *announcedWrite
 	// writers is requestEnvelope.Writers.
