@@ -109,7 +109,7 @@ func (h *history) isSyncedRename(c *call) bool {
 
 // assignGroups sets the group of each call.
 func (h *history) assignGroups() {
-	index := syncIndex{}
+	index, rangeSyncs := syncIndex{}, map[uint64][]*call{}
 	for position := range h.calls {
 		c := &h.calls[position]
 		if c.isSetup() || c.hasChildren {
@@ -117,6 +117,8 @@ func (h *history) assignGroups() {
 		}
 		if index.addSync(everyCallID, c); c.isSync() {
 			index.addSync(c.FileID, c)
+		} else if c.Name == "sync_range" {
+			rangeSyncs[c.FileID] = append(rangeSyncs[c.FileID], c)
 		} else if h.isSyncedRename(c) {
 			for _, id := range c.listSyncedIDs() {
 				index.addSync(id, c)
@@ -131,6 +133,11 @@ func (h *history) assignGroups() {
 		syncs := index.findSyncs(objectIDs[0], c)
 		if len(objectIDs) > 1 {
 			syncs = index.intersectSyncs(syncs, index.findSyncs(objectIDs[1], c))
+		}
+		for _, sync := range rangeSyncs[c.FileID] { // It forces the size too, but a group has all changes of a call or none.
+			if c.Name == "write" && sync.Offset <= c.Offset && c.getEnd() <= sync.Offset+sync.Length && c.precedesCall(sync) {
+				syncs = keepEarliest(append(syncs, sync))
+			}
 		}
 		c.group = findOrAddGroup(syncs)
 	}
