@@ -54,6 +54,23 @@ func (s *simulation) listPath(name string) ([]string, error) {
 	return slices.Clone(result.Names), wrapPathError("list_dir", name, result.Err)
 }
 
+// readHandle is File.ReadAt.
+func (s *simulation) readHandle(handle uint64, offset, length int64) ([]byte, error) {
+	result := s.simulate(fsview.SimulatedCall{Name: "read", Handle: int(handle), Offset: offset, Length: length})
+	return []byte(result.Data), result.Err
+}
+
+// knowsEntry reports whether file is a result of lookUpPath. A request for any other goes to the servers.
+func (s *simulation) knowsEntry(file ID) bool {
+	return s != nil && file > 0 && file <= ID(len(s.paths))
+}
+
+// getSize answers opGetSize.
+func (s *simulation) getSize(file ID) (*response, error) {
+	result := s.simulate(fsview.SimulatedCall{Name: "size", Path: s.paths[file-1]})
+	return &response{Size: result.Size}, result.Err
+}
+
 func (s *simulation) readFile(file Entry, offset, length int64) ([]byte, error) {
 	result := s.simulate(fsview.SimulatedCall{Name: "read_file", Path: s.paths[file.ID-1], Offset: offset, Length: length})
 	return []byte(result.Data), result.Err

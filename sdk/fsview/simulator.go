@@ -16,9 +16,10 @@ type SimulatedCall struct {
 	Data           string
 }
 
-// SimulatedResult holds the result of lookup in Kind, that of read_file in Data, and that of list_dir in Names.
+// SimulatedResult holds the result of lookup in Kind, that of size in Size, those of read and read_file in Data, and that of list_dir in Names.
 type SimulatedResult struct {
 	Kind  disk.Kind
+	Size  int64
 	Data  string
 	Names []string
 	Err   error

@@ -149,8 +149,8 @@ func (e *evaluator) convertOutcome(outcome value) (result fsview.SimulatedResult
 	}
 	switch stock := outcome.(starlark.Tuple)[0].(type) {
 	case starlark.Int:
-		kind, _ := asInteger(stock)
-		result.Kind = disk.Kind(kind)
+		result.Size, _ = stock.Int64() // The caller knows which of the two it has asked for.
+		result.Kind = disk.Kind(result.Size)
 	case starlark.Bytes:
 		result.Data = string(stock)
 	case starlark.String:
@@ -177,6 +177,8 @@ func (e *evaluator) performCall(call fsview.SimulatedCall, handle value) value {
 		arguments = []value{path, offset, starlark.MakeInt64(call.Length)}
 	case "close", "fsync":
 		arguments = []value{handle}
+	case "read":
+		arguments = []value{handle, offset, starlark.MakeInt64(call.Length)}
 	case "truncate":
 		arguments = []value{handle, offset}
 	case "write":
