@@ -61,22 +61,35 @@ func runNextJob(rank record.Rank, earlierCalls []record.Call) error {
 		}
 	}
 	for _, filePath := range slices.Sorted(maps.Keys(changedPaths)) {
-		isInCheckpoint := func(directory string) bool { return strings.HasPrefix(filePath, directory+"/") }
+		isInCheckpoint := func(directory string) bool {
+			return strings.HasPrefix(filePath, directory+"/") || strings.HasPrefix(directory+"/", filePath+"/")
+		}
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(nextSteps)), isInCheckpoint) {
 			steps = append(steps, func() error { return rewriteFile(session, filePath) })
 		}
 	}
 	for _, directory := range slices.Sorted(maps.Keys(nextSteps)) {
 		options := checkpoint.Options{Directory: directory, Step: nextSteps[directory], Layout: checkpoint.FilePerRank, Keep: defaultKeep}
-		steps = append(steps, func() error {
-			options.Step++
-			return checkpoint.Save(session, nextJobData, options)
-		})
+		steps = append(steps, func() error { return saveNextStep(session, &options) })
 	}
 	for index := 0; err == nil && index < len(steps); index++ {
 		err = repeatStep(steps[index])
 	}
 	return err
+}
+
+// saveNextStep saves a step after options.Step and all committed ones, unless the program has put a file at the directory's path.
+func saveNextStep(session *stripefs.Session, options *checkpoint.Options) error {
+	entry, err := session.GetClient().LookupPath(options.Directory)
+	if entry.Kind == disk.File || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) {
+		return nil
+	}
+	// The program may have moved another checkpoint here. Save reports any error of the manifest.
+	if latest, _ := checkpoint.FindLatest(session.GetClient(), options.Directory); latest != nil {
+		options.Step = max(options.Step, latest.Number)
+	}
+	options.Step++
+	return checkpoint.Save(session, nextJobData, *options)
 }
 
 func repeatStep(step func() error) error {
@@ -96,7 +109,9 @@ func moveNewDirectory(session *stripefs.Session) error {
 // ignoreRefusal returns nil if err follows from the names that exist.
 func ignoreRefusal(err error) error {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	if slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR, syscall.EINVAL}, errno) {
+	if slices.Contains([]syscall.Errno{
+		syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR, syscall.EINVAL, syscall.ENAMETOOLONG, syscall.EBUSY,
+	}, errno) {
 		return nil
 	}
 	return err
@@ -127,7 +142,7 @@ func rewriteFile(session *stripefs.Session, filePath string) error {
 	file, err := session.Create(filePath, stripefs.GetDefaultLayout())
 	if err != nil {
 		parent, _ := session.GetClient().LookupPath(path.Dir(filePath))
-		if parent.Kind != disk.Directory || errors.Is(err, syscall.EISDIR) {
+		if parent.Kind != disk.Directory || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENAMETOOLONG) {
 			return ignoreRefusal(err)
 		}
 		return err
