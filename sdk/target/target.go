@@ -41,6 +41,7 @@ func Serve(buildProgram ProgramBuilder) error {
 // program prints to standard output goes to standard error. Without BuildProgram, the program executes itself
 // again with the arguments of the first trace.
 func (d Definition) Serve() error {
+	convertFatalToPanic()
 	runtime.GOMAXPROCS(1)
 	heap.Prepare(0)
 	heap.LimitGarbage(heap.TargetGarbageSize)

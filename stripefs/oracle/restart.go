@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -117,6 +119,8 @@ type restartedCluster struct {
 	failedErrno syscall.Errno
 	// failedCallSite is the line that made the first client call which failed.
 	failedCallSite record.Site
+	// limitsWaits applies scenarioWaitLimit.
+	limitsWaits bool
 }
 
 // wrapDisks returns the disks for the servers.
@@ -202,6 +206,18 @@ type errorLoggingRank struct {
 	record.Rank
 	cluster  *restartedCluster
 	lastSite record.Site
+	// waitCount counts the exchanges since the last call that has changed something.
+	waitCount int
+}
+
+// scenarioWaitLimit is the waitCount at which a call is taken never to return, as after a fault.
+const scenarioWaitLimit = 20_000
+
+func (r *errorLoggingRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	if r.waitCount++; r.waitCount > scenarioWaitLimit && r.cluster.limitsWaits {
+		return nil, fmt.Errorf("the call does not return within %d exchanges: %w", scenarioWaitLimit, syscall.ETIMEDOUT)
+	}
+	return r.Rank.Exchange(requests)
 }
 
 func (r *errorLoggingRank) BeginCall(name string, site record.Site) {
@@ -212,6 +228,8 @@ func (r *errorLoggingRank) BeginCall(name string, site record.Site) {
 func (r *errorLoggingRank) EndCall(details record.Call, isSuccessful bool) {
 	if !isSuccessful {
 		r.cluster.failedCallSite = cmp.Or(r.cluster.failedCallSite, r.lastSite)
+	} else if changesObject(&details) {
+		r.waitCount = 0
 	}
 	r.lastSite = record.Site{}
 	r.Rank.EndCall(details, isSuccessful)

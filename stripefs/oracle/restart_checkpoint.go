@@ -75,7 +75,7 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 
 // newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last step.
 func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
-	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered}}
+	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered, limitsWaits: true}}
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
 		steps := directories[directoryPath].steps
 		hasNotStarted := func(step *savedStep) bool { return !r.hasMet(step.started) }

@@ -1,6 +1,8 @@
 package mutants
 
 import (
+	"bytes"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -114,6 +116,26 @@ def restart(io):
     io.attempt(io.checkpoint, "/checkpoints", 1, "state")
 `,
 	},
+	{
+		name: "save-waits-for-a-stale-directory", script: sharedStepScript, title: "save failed after a restart",
+		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
+			for {
+				if entry, err := s.session.GetClient().LookupPath(s.step.getDirectory(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				} else if entry.Kind == disk.Absent {
+					break
+				}
+			}
+			if err := removeInterruptedSave(`}},
+	},
+	{
+		name:   "correct-save-with-range-syncs-and-reads",
+		script: sharedStepScript + "def restart(io):\n    io.attempt(io.checkpoint, \"/other\", 1, \"state\")\n",
+		edits: []overlay.Edit{{File: saveFile, Function: "writeData", Old: `return file.Sync()`, New: `
+			if data, err := file.ReadAt(extent.Offset, 1); err != nil || len(data) != 1 { return errors.New("the write is lost") }
+			if s.session.GetRankCount() == 1 { return file.Sync() }
+			return file.SyncRange(extent.Offset, extent.Length)`}},
+	},
 }
 
 func buildChangedTarget(t *testing.T, edits ...overlay.Edit) string {
@@ -155,5 +177,19 @@ func TestSearchOfAnotherBuildIsABound(t *testing.T) {
 		if result.Coverage.HasKind(report.ScheduleBound) != isBounded {
 			t.Errorf("the coverage with %s is %+v, expected a bound: %t", targetPath, result.Coverage, isBounded)
 		}
+	}
+}
+
+func TestPackageLevelStateIsRefused(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	targetPath := buildChangedTarget(t,
+		overlay.Edit{File: saveFile, New: "var hasSynced bool"},
+		overlay.Edit{File: saveFile, Function: "prepareStep", Old: `directory := s.options.Directory`,
+			New: `directory := s.options.Directory; if !hasSynced { hasSynced = true; _ = s.session.SyncDirectory("/") }`},
+	)
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), "check", "--target", targetPath, writeWorkload(t, sixStepScript))
+	if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("keeps state between executions")) {
+		t.Errorf("the result is %v, expected an error that names the state:\n%s", err, output)
 	}
 }
