@@ -252,7 +252,9 @@ func (a *explanationAudit) compareSamples(samples []sample) error {
 // blameRestartCalls reports whether the build breaks a contract after a restart. The classes run the script's restart on a model
 // that keeps the contracts, so a whole image can then fail where its class passes. It adds the finding if the job lacks one.
 func (a *explanationAudit) blameRestartCalls(s sample) (isExplained bool, err error) {
-	isOfBuild := func(found report.Finding) bool { return isRestartFinding(found) && found.Layer != string(task.Application) }
+	isOfBuild := func(found report.Finding) bool {
+		return isRestartFinding(found) && found.Layer != string(task.Application)
+	}
 	if s.Verdict.Failures[0].Layer != task.Application || a.replayWithChecker != nil {
 		return false, nil
 	}
