@@ -16,15 +16,20 @@ the search set for a rank at the limit of a loop, and never cleared. That gave t
 | its rank has ever timed out | the first wrong answer |
 | the failed call names the polled path | rejected on paper: a poll for `/ready` before a read of `/data` would be a finding at any limit |
 | its execution has a timeout that a longer wait avoids | rejected on paper: it hides the unrelated race again once the optional file is created late, and every bug of the code that handles a timeout |
-| it occurs during an await, and its execution has an await whose object another rank changes later | chosen |
+| it occurs during an await, and its execution has an await whose object another rank changes later | the rule of 76ef93c. It compared paths and call depths in every execution, and gave 13 wrong verdicts |
+| its loop has reached the limit, and a later step conflicts with the last iteration | 6 false passes in 37 scripts: the later change may depend on the loop's end |
+| any attempt of its loop sees another rank's change when that attempt is delayed | passes a loop that counts mismatches and also tests a stop flag |
+| the same, for an attempt that has made no local progress, or one of the last iteration that can decide an exit | chosen |
 
-The recorder detects awaits from a rank's reads and their responses, in every execution, and decides at the end. An
-error with another cause is not lost: the schedule without the futile retries has it too. Under the search the
-interpreter reports loops, because it shortens them, and because a comprehension that repeats a read has no exit.
+Only the search applies the rule, with its own footprints. If the rank changes nothing after the attempt, the execution shows whether a change
+follows. Otherwise a second execution pauses the rank there. An error that a longer wait does not avoid also occurs in the class with the delayed
+attempt, so by induction in one without a later change. A linearization copies the decision of its class. Any other execution omits each error that
+could be a timeout, unless the rank has only retried a file that no other rank names.
+
+A loop has reached its limit if it has no element left, if a test of a variable that only counts iterations ends it, or if it ends after results with
+which it has continued before.
 
 ## Consequences
 
-A poll that no limit can end, as for a marker that was already removed, is now a finding like any other deadlock. A
-first execution that reaches a small limit no longer makes the script invalid. A rank that reads an unrelated file
-between its timeout and its `fail` gets a finding, since that read may have caused the failure.
-`TestOnlyAnErrorThatATimeoutCausesIsExempt` has 16 variants.
+An error of one rank hides the timeouts of the others in that execution, since it may be their cause. An error that is possible only after a
+premature timeout, and has no race of its own, counts as the report of that timeout. `test/schedules/testdata/errors` has the scripts.

@@ -54,7 +54,7 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint instrument.Foot
 		location := n.getLocation(footprint.CreatedEntry)
 		n.creationCounts[location]++
 		n.directories[footprint.CreatedID] = footprint.CreatedEntry.ObjectID
-		n.replacements[footprint.CreatedID] = hashPair(location, n.creationCounts[location])
+		n.replacements[footprint.CreatedID] = hashPair(hashPair(location, n.creationCounts[location]), footprint.CreatedAttributes)
 	}
 	firstIndex := len(step.Accesses)
 	for _, access := range footprint.Accesses {
@@ -67,6 +67,9 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint instrument.Foot
 	}
 	if slices.ContainsFunc(step.Accesses[firstIndex:], schedule.Access.IsChange) {
 		step.Effect = schedule.HashChanges(step.Effect, step.Accesses[firstIndex:])
+	}
+	if footprint.CreatedAttributes != 0 {
+		step.Effect = schedule.HashBytes(binary.LittleEndian.AppendUint64(step.Effect[:], footprint.CreatedAttributes))
 	}
 	for _, id := range footprint.ChangedIDs {
 		step.ChangedObjects = append(step.ChangedObjects, n.getCanonicalID(id))

@@ -63,7 +63,10 @@ func ObserveListing(rank Rank, observer ListingObserver) {
 			// Another schedule can lack each change in the opposite direction, unless the listing follows it.
 			margin := observer.measureMargin(direction) - countChanges(1-index)
 			if margin < 0 {
+				// It needs fewer of them before a change in direction, so it must race with those as well. A sleep set
+				// would otherwise take the two orders for one, and keep only the order with more predecessors.
 				addRead(counters[1-index], 0, -margin)
+				addRead(counters[index], 0, countChanges(index))
 			}
 			addRead(counters[index], countChanges(index)+max(margin, 0), math.MaxInt64)
 		}

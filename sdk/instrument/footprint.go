@@ -41,6 +41,8 @@ type Footprint struct {
 	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.
 	CreatedID    uint64
 	CreatedEntry Variable
+	// CreatedAttributes identifies the other properties of that object on which later requests depend, such as its layout.
+	CreatedAttributes uint64
 	// AddedEntries and RemovedEntries are the names that the request has added to directories, and removed from them.
 	AddedEntries, RemovedEntries []Variable
 	// Listing is nil unless the request has listed a directory.

@@ -50,29 +50,6 @@ func isPure(root syntax.Node, otherCallees ...string) bool {
 	})
 }
 
-// isTotal reports whether root is pure apart from print, and no value of a number can make it fail.
-func isTotal(root syntax.Node) bool {
-	return isPure(root, "print") && !containsNode(root, func(node syntax.Node) bool {
-		switch node := node.(type) {
-		case *syntax.IndexExpr:
-			return true
-		case *syntax.BinaryExpr:
-			format, isLiteral := node.X.(*syntax.Literal)
-			return isPartial(node.Op, node.Y) && (!isLiteral || format.Token != syntax.STRING)
-		case *syntax.AssignStmt:
-			return node.Op != syntax.EQ && isPartial(node.Op-syntax.PLUS_EQ+syntax.PLUS, node.RHS)
-		}
-		return getCalleeName(node) == "int"
-	})
-}
-
-// isPartial reports whether operator fails for some value of its right operand.
-func isPartial(operator syntax.Token, operand syntax.Expr) bool {
-	_, isLiteral := operand.(*syntax.Literal)
-	partial := []syntax.Token{syntax.SLASH, syntax.SLASHSLASH, syntax.PERCENT, syntax.LTLT, syntax.GTGT}
-	return !isLiteral && slices.Contains(partial, operator)
-}
-
 func newCall(position syntax.Position, function syntax.Expr, arguments ...syntax.Expr) syntax.Expr {
 	return &syntax.CallExpr{Fn: function, Lparen: position, Args: arguments, Rparen: position}
 }
@@ -94,11 +71,19 @@ func findOperand(root *syntax.Expr) *syntax.Expr {
 	case *syntax.BinaryExpr:
 		if isPure(node.Y) {
 			return findOperand(&node.X)
-		} else if isPure(node.X) && node.Op != syntax.AND && node.Op != syntax.OR {
-			return findOperand(&node.Y)
+		}
+		// The rewrite evaluates the operand before node.X, so its arguments must change nothing, and a mkdir must follow no error.
+		if operand := findOperand(&node.Y); operand != nil && node.Op != syntax.AND && node.Op != syntax.OR && isPure(node.X) &&
+			isPure(*operand, ".list_dir", ".attempt", filterHook.Name()) && (getCalleeName(*operand) != ".attempt" || isConstant(node.X)) {
+			return operand
 		}
 	}
 	return nil
+}
+
+func isConstant(expression syntax.Expr) bool {
+	_, isLiteral := expression.(*syntax.Literal)
+	return isLiteral || isVariable(expression, "None")
 }
 
 // newObserverCall returns a call of observeHook, which has the position of call.
@@ -154,6 +139,7 @@ func wrapVariableObservers(function *syntax.DefStmt, block []syntax.Stmt) {
 		}
 		target, isName := assignment.LHS.(*syntax.Ident)
 		if call := findObservableCall(assignment.RHS); isName && call != nil &&
+			(getCalleeName(call) != ".attempt" || findUses(function)[typePrefix+target.Name] == noUse) && // It is None or a string.
 			countMentions(function, target.Name) == 1+countMentions(branch.Cond, target.Name) {
 			branch.Cond = newObserverCall(call, new(*target), target.Name, convertToBool(branch.Cond))
 		}

@@ -3,8 +3,10 @@ package workload
 import (
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +27,13 @@ type stateEncoder struct {
 	// isIncomplete is whether a value of an unknown type was left out.
 	isIncomplete bool
 	textHashes   map[textAddress]xxh3.Uint128
+	// tupleHashes is valid for one state, like references.
+	tupleHashes map[tupleAddress]xxh3.Uint128
+}
+
+type tupleAddress struct {
+	start  *starlark.Value
+	length int
 }
 
 type textAddress struct {
@@ -36,8 +45,10 @@ type textAddress struct {
 func (e *stateEncoder) encodeState(appendState func()) []byte {
 	if e.references == nil {
 		e.references, e.textHashes = map[starlark.Value]int{}, map[textAddress]xxh3.Uint128{}
+		e.tupleHashes = map[tupleAddress]xxh3.Uint128{}
 	}
 	clear(e.references)
+	clear(e.tupleHashes)
 	e.data, e.isIncomplete = []byte{0}, false
 	if appendState(); e.isIncomplete {
 		return nil
@@ -72,9 +83,25 @@ func findLocal(frame starlark.DebugFrame, name string) starlark.Value {
 
 func (e *stateEncoder) appendFrame(frame starlark.DebugFrame, live liveSet) {
 	for _, name := range slices.Sorted(maps.Keys(live)) {
-		if live[name] != noUse {
+		switch variable, isType := strings.CutPrefix(name, typePrefix); {
+		case live[name] == noUse:
+		case isType:
+			e.appendType(findLocal(frame, variable))
+		default:
 			e.appendValue(findLocal(frame, name))
 		}
+	}
+}
+
+// appendType appends all of value that can make an expression raise an error for which isFormatting holds.
+func (e *stateEncoder) appendType(value starlark.Value) {
+	switch value := value.(type) {
+	case starlark.Bool, starlark.Int, starlark.String, starlark.Bytes, *starlark.List, *starlark.Set, handle:
+		e.data = append(e.data, value.Type()...)
+	case starlark.Float:
+		e.data = fmt.Append(e.data, value.Type(), math.IsInf(float64(value), 0) || math.IsNaN(float64(value)))
+	default:
+		e.appendValue(value)
 	}
 }
 
@@ -115,7 +142,7 @@ func (e *stateEncoder) appendValue(value starlark.Value) {
 	case starlark.Bytes:
 		e.appendText(string(value))
 	case starlark.Tuple:
-		e.appendElements(value)
+		e.appendTuple(value)
 	case *starlark.Builtin:
 		e.data = append(e.data, value.Name()...)
 		e.appendValue(value.Receiver())
@@ -127,6 +154,22 @@ func (e *stateEncoder) appendValue(value starlark.Value) {
 		e.data, e.isIncomplete = append(e.data, value.String()...), e.isIncomplete || value.Type() != "range"
 	}
 	e.data = append(e.data, ')')
+}
+
+// appendTuple encodes a tuple as the hash of its elements, which it remembers: a tuple can have another one many times.
+func (e *stateEncoder) appendTuple(tuple starlark.Tuple) {
+	address := tupleAddress{unsafe.SliceData(tuple), len(tuple)}
+	hash, isKnown := e.tupleHashes[address]
+	if !isKnown {
+		start, referenceCount := len(e.data), len(e.references)
+		e.appendElements(tuple)
+		hash, e.data = xxh3.Hash128(e.data[start:]), e.data[:start]
+		if len(e.references) == referenceCount { // Otherwise the next encoding has references in place of values.
+			e.tupleHashes[address] = hash
+		}
+	}
+	encoded := hash.Bytes()
+	e.data = append(e.data, encoded[:]...)
 }
 
 func (e *stateEncoder) appendElements(container starlark.Value) {

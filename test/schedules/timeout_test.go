@@ -2,10 +2,17 @@ package schedules
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // awaitingScript takes the code of rank 0.
@@ -61,6 +68,43 @@ func TestOnlyAnErrorThatATimeoutCausesIsExempt(t *testing.T) {
 		}
 		if (actual == "") != (test.expectedError == "") || !strings.Contains(actual, test.expectedError) {
 			t.Errorf("%s has the error %q, expected %q", test.code, actual, test.expectedError)
+		}
+	}
+}
+
+// TestScriptsHaveTheirRankErrors runs testdata/errors. NAME.fail.star has a rank error in some schedule, and
+// NAME.pass.star only premature timeouts. The search must be complete for both.
+func TestScriptsHaveTheirRankErrors(t *testing.T) {
+	t.Parallel()
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/errors/*.star"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			var messages []string
+			for _, recorded := range recordScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), workload.Options{NewSelector: newSelector}) {
+				isLimit := func(entry trace.ScheduleCoverage) bool { return entry.Kind == trace.SelectionLimit }
+				if messages = append(messages, listRankErrors(recorded)...); slices.ContainsFunc(recorded.Execution.Coverage, isLimit) {
+					t.Errorf("the search is incomplete: %+v", recorded.Execution)
+				}
+			}
+			if expectsError := strings.HasSuffix(path, ".fail.star"); expectsError != (len(messages) > 0) {
+				t.Errorf("the executions have the errors %q", messages)
+			}
+		})
+	}
+}
+
+func TestErrorThatALinearizationLacksIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	source := fmt.Sprintf(awaitingScript, `io.open("/data")`)
+	first := &trace.Trace{
+		Workload: trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}},
+		Servers:  testutil.RequireValue(workload.Options{}.GetServers())(t),
+	}
+	classes := listClasses(t, first, schedule.NewSearch(0))
+	failing := classes[slices.IndexFunc(classes, func(class *recorder.Class) bool { return listRankErrors(class.Trace) != nil })]
+	for _, class := range classes {
+		if messages := failing.ListUnconfirmedErrors(class.Trace); (len(messages) == 0) != (class == failing) {
+			t.Errorf("an execution with the errors %q leaves %q unconfirmed", listRankErrors(class.Trace), messages)
 		}
 	}
 }

@@ -23,6 +23,8 @@
 // Nodes are identified from the start of their phase, so executions that reach a barrier with equal states share all
 // later nodes. Ranks that begin a phase with equal states are interchangeable until their first step.
 //
+// The requests that a rank sends together are searched in each order that another rank can observe: see request_order.go.
+//
 // Races that no rank can observe are not reversed: see idempotence.go and counter.go. Such a class is relaxed: its order
 // is what all of its schedules have in common, so a pass holds for each, but a failure may belong to none.
 package schedule

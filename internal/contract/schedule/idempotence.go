@@ -39,6 +39,9 @@ func (o order) mergeCopies(isMergeable map[uint64]bool) bool {
 		for index, access := range set.accesses {
 			if isIncrement(access) { // Its number depends on which copy is first.
 				set.accesses[index].End = math.MaxInt64
+				if o.sharesCounter(access.Location, key) {
+					isMergeable[key] = false
+				}
 			}
 			keysByLocation[access.Location] = append(keysByLocation[access.Location], key)
 		}
@@ -54,6 +57,20 @@ func (o order) mergeCopies(isMergeable map[uint64]bool) bool {
 		}
 	}
 	return len(sets) > 0
+}
+
+// sharesCounter reports whether a step reads the counter at location, and one without key increments it. A merged step
+// hides its increment, so the search could not renumber the others when it reverses their races with that read.
+func (o order) sharesCounter(location, key uint64) bool {
+	hasRead, hasOtherIncrement := false, false
+	for index := range o {
+		for _, access := range slices.Concat(o[index].Accesses, o[index].mergedAccesses) {
+			if access.Location == location {
+				hasRead, hasOtherIncrement = hasRead || access.Mode == Read, hasOtherIncrement || isIncrement(access) && o[index].IdempotenceKey != key
+			}
+		}
+	}
+	return hasRead && hasOtherIncrement
 }
 
 func (o order) shareEffect(indexes []int) {

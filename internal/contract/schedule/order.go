@@ -17,6 +17,10 @@ type transition struct {
 	hasCopiedEffect bool
 	// hasCounterReads is whether any step of the phase reads a counter. Only a block has it.
 	hasCounterReads bool
+	// firstStep indexes phase.steps. Only a block has it.
+	firstStep int
+	// exchange is nil unless the step has a RequestNumber.
+	exchange *RequestOrder
 
 	// clock[r] is 1 plus the index of the last transition of rank r that is this one or happens before it.
 	clock []int32

@@ -59,7 +59,8 @@ func (c *Controller) endPhase(hasBarrier bool) {
 		c.filters = append(c.filters, c.requestedFilters...)
 	}
 	if c.task.Sample == nil && !c.changesReductions() {
-		c.result.Reversals = c.listReversals(c.mergeBlocks())
+		blocks := c.mergeBlocks()
+		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks)
 	}
 	if c.task.IsBounded {
 		c.result.Candidates = c.listCandidates(len(c.phases) - 1)
@@ -102,7 +103,7 @@ func (p *phase) mergeBlocks() order {
 	blockIndexes := make([]int, len(p.steps))
 	for index, step := range p.steps {
 		if index == 0 || step.node != p.steps[index-1].node || step.isErased != p.steps[index-1].isErased {
-			added := transition{rank: step.rank, node: step.node, previous: none, isErased: step.isErased}
+			added := transition{rank: step.rank, node: step.node, previous: none, isErased: step.isErased, firstStep: index}
 			if step.previous != none {
 				added.previous = blockIndexes[step.previous]
 			}

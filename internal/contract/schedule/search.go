@@ -168,9 +168,10 @@ func (l *Level) takeRound(limit int) (tasks []Task) {
 	return tasks
 }
 
-// canFollow reports whether t can become a follower of leader. Points would make their levels differ.
+// canFollow reports whether t can become a follower of leader. Points would make their levels differ, and
+// a leader lacks the orders of t.
 func (t Task) canFollow(leader Task) bool {
-	if t.Node == (Hash{}) || leader.Node == (Hash{}) || t.getLevel() > firstBoundedLevel {
+	if t.Node == (Hash{}) || leader.Node == (Hash{}) || t.getLevel() > firstBoundedLevel || len(t.Orders) > 0 {
 		return false
 	}
 	phase := t.getLastBranch().Phase
@@ -224,6 +225,9 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		}
 		for _, candidate := range phase.Candidates {
 			s.addCandidate(result.Task.getPrefix(index, 0), phase, candidate)
+		}
+		for _, reordering := range phase.Reorderings {
+			s.addReordering(result.Task.getPrefix(index, 0), phase, reordering)
 		}
 	}
 	return isNew
@@ -296,9 +300,14 @@ func (s *Search) addCandidate(prefix Task, start PhaseResult, candidate Candidat
 	end := Point{Phase: candidate.Point.Phase, Rank: candidate.Point.Rank, StepCount: candidate.BlockEnd}
 	moved := slices.DeleteFunc(slices.Clone(extended), func(point Point) bool { return point == end })
 	for _, prefix.Points = range [][]Point{moved, extended} {
-		if key := prefix.hashPoints(candidate.Point.Phase, start); !s.PointSets[key] {
-			s.PointSets[key] = true
-			s.addTask(prefix)
-		}
+		s.addRoot(prefix, candidate.Point.Phase, start)
+	}
+}
+
+// addRoot adds task, which has no branch in phase, unless an earlier one had its points and orders there.
+func (s *Search) addRoot(task Task, phase int, start PhaseResult) {
+	if key := task.hashPoints(phase, start); !s.PointSets[key] {
+		s.PointSets[key] = true
+		s.addTask(task)
 	}
 }

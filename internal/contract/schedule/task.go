@@ -13,6 +13,8 @@ type Task struct {
 	IsBounded bool `cbor:",omitempty"`
 	// Points are sorted by comparePoints.
 	Points []Point `cbor:",omitempty"`
+	// Orders are sorted by compareExchanges.
+	Orders []RequestOrder `cbor:",omitempty"`
 	// Branches are the decisions that differ from the default, in their order.
 	Branches []Branch `cbor:",omitempty"`
 	// Node is the key of the node whose last branch the task explores, or zero. PhaseKey is that of its phase.
@@ -111,9 +113,10 @@ type PhaseResult struct {
 	// Key is equal for executions with the same continuations and later crash states.
 	Key Hash
 	// Groups has, for each rank, the lowest rank that is interchangeable with it.
-	Groups     []int
-	Reversals  []Reversal
-	Candidates []Candidate
+	Groups      []int
+	Reversals   []Reversal
+	Candidates  []Candidate
+	Reorderings []Reordering `cbor:",omitempty"`
 }
 
 // Reversal requires that one of Initials runs at the node with the index Depth, at which Executed has run.
@@ -152,10 +155,13 @@ func (t Task) getLevel() int {
 // getLastBranch requires that t has a Node.
 func (t Task) getLastBranch() Branch { return t.Branches[len(t.Branches)-1] }
 
-// getPrefix returns the task that agrees with t before one node, and has no point in a later phase.
+// getPrefix returns the task that agrees with t before one node, and has no point or order in a later phase.
 func (t Task) getPrefix(phase, depth int) Task {
 	if end := slices.IndexFunc(t.Points, func(point Point) bool { return point.Phase > phase }); end >= 0 {
 		t.Points = t.Points[:end]
+	}
+	if end := slices.IndexFunc(t.Orders, func(exchange RequestOrder) bool { return exchange.Phase > phase }); end >= 0 {
+		t.Orders = t.Orders[:end]
 	}
 	isLater := func(branch Branch) bool { return cmp.Or(branch.Phase-phase, branch.Depth-depth) >= 0 }
 	if end := slices.IndexFunc(t.Branches, isLater); end >= 0 {
@@ -184,6 +190,11 @@ func (t Task) hashNode(phase, depth int, phaseKey Hash) Hash {
 			data = appendIntegers(data, ^point.Rank, point.getPosition())
 		}
 	}
+	for _, exchange := range t.Orders {
+		if exchange.Phase == phase {
+			data = appendIntegers(appendIntegers(data, ^exchange.Rank, ^exchange.StepCount, len(exchange.Indexes)), exchange.Indexes...)
+		}
+	}
 	for _, branch := range t.Branches {
 		if branch.Phase == phase {
 			data = appendIntegers(data, branch.Rank, branch.Depth)
@@ -192,12 +203,18 @@ func (t Task) hashNode(phase, depth int, phaseKey Hash) Hash {
 	return HashBytes(data)
 }
 
-// hashPoints returns a key of the points of t in one phase that no permutation of interchangeable ranks changes.
+// hashPoints returns a key of the points and orders of t in one phase that no permutation of interchangeable ranks changes.
 func (t Task) hashPoints(phase int, start PhaseResult) Hash {
 	positions := map[int][]byte{}
 	for _, point := range t.Points {
 		if point.Phase == phase {
 			positions[point.Rank] = appendIntegers(positions[point.Rank], start.Groups[point.Rank], point.getPosition())
+		}
+	}
+	for _, exchange := range t.Orders {
+		if exchange.Phase == phase {
+			encoded := appendIntegers(positions[exchange.Rank], start.Groups[exchange.Rank], ^exchange.StepCount, len(exchange.Indexes))
+			positions[exchange.Rank] = appendIntegers(encoded, exchange.Indexes...)
 		}
 	}
 	data := appendIntegers(start.Key[:], t.getLevel())

@@ -89,6 +89,12 @@ func (e *locatedError) IsFromBuiltin(names ...string) bool {
 	return isEvalError && len(evalError.CallStack) > 0 && slices.Contains(names, evalError.CallStack.At(0).Name)
 }
 
+// IsCancellation reports whether a limit on steps or memory has ended the thread, or its context.
+func (e *locatedError) IsCancellation() bool {
+	evalError, isEvalError := errors.AsType[*starlark.EvalError](e.err)
+	return isEvalError && strings.HasPrefix(evalError.Msg, "Starlark computation cancelled")
+}
+
 // GetSiteWithCallers returns the innermost script line of the error, with the script lines that called it.
 func (e *locatedError) GetSiteWithCallers() trace.Site {
 	var frames []trace.Site

@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: BOUNDED up to 1 preemption, although one preemption between the two reads of a poll shows the bug
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"

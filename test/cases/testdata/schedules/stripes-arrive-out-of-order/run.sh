@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: One script is PASSED with the default seed and FAILED with another, because stripes arrive in any order
-# known-bug
 # Exits with 1 while the bug shows, 0 if the verdict is right, and 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2

@@ -1,0 +1,154 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+)
+
+// An exchange is the requests that a rank sends together, such as the stripes of a write. They arrive in any order, but
+// the steps of a rank have one. The search begins with the ascending order. That orders a request before a conflicting
+// step of another rank without cause if the step only follows a later request of the exchange. The search then repeats
+// the phase with an order in which the first request comes after the second.
+
+// RequestOrder permutes the exchange that Rank begins after StepCount steps in Phase, if it has len(Indexes) requests.
+type RequestOrder struct {
+	_                      struct{} `cbor:",toarray"`
+	Phase, Rank, StepCount int
+	Indexes                []int
+}
+
+// Reordering is a RequestOrder that can lead to another class. Candidate preempts its rank before the delayed requests.
+type Reordering struct {
+	_         struct{} `cbor:",toarray"`
+	Order     RequestOrder
+	Candidate Candidate
+}
+
+func compareExchanges(a, b RequestOrder) int {
+	return cmp.Or(a.Phase-b.Phase, a.Rank-b.Rank, a.StepCount-b.StepCount, len(a.Indexes)-len(b.Indexes))
+}
+
+// BeginExchange returns the indexes of the next requestCount requests of the selected rank, in the order of their delivery.
+func (c *Controller) BeginExchange(requestCount int) []int {
+	rank := c.getLastNode().Rank
+	exchange := &RequestOrder{Phase: len(c.phases) - 1, Rank: rank, StepCount: len(c.ranks[rank].steps), Indexes: make([]int, requestCount)}
+	for index := range exchange.Indexes {
+		exchange.Indexes[index] = index
+	}
+	if position, isPresent := slices.BinarySearchFunc(c.task.Orders, *exchange, compareExchanges); isPresent {
+		exchange.Indexes = c.task.Orders[position].Indexes
+	} else if c.priorities != nil {
+		c.priorities.random.Shuffle(requestCount, func(a, b int) {
+			exchange.Indexes[a], exchange.Indexes[b] = exchange.Indexes[b], exchange.Indexes[a]
+		})
+	}
+	c.ranks[rank].exchange = exchange
+	return exchange.Indexes
+}
+
+// listReorderings requires that computeRaces has run, and takes the result of mergeBlocks.
+func (p *phase) listReorderings(blocks order) (reorderings []Reordering) {
+	var racing []*RequestOrder
+	requests := map[*RequestOrder][]int{}
+	for index, step := range p.steps {
+		if step.exchange != nil {
+			requests[step.exchange] = append(requests[step.exchange], index)
+		}
+		for _, earlier := range step.races {
+			if exchange := p.steps[earlier].exchange; exchange != nil && !slices.Contains(racing, exchange) {
+				racing = append(racing, exchange)
+			}
+		}
+	}
+	for _, exchange := range racing {
+		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks)
+	}
+	return reorderings
+}
+
+// appendReorderings takes the indexes of the steps of one exchange. It compares them with whole blocks, because another
+// order can save the preemptions that would split one.
+func (p *phase) appendReorderings(reorderings []Reordering, requests []int, blocks order) []Reordering {
+	last := requests[len(requests)-1]
+	rank := p.steps[last].rank
+	// successors has, for each request, the conflicting blocks of other ranks that follow no other such block.
+	successors := make([][]int, len(requests))
+	for later := range blocks {
+		start, end := blocks[later].firstStep, len(p.steps)
+		if later+1 < len(blocks) {
+			end = blocks[later+1].firstStep
+		}
+		if start < requests[0] || blocks[later].rank == rank || !p.steps[last].isErased && int(p.steps[start].clock[rank]) > last+1 {
+			continue
+		}
+		var conflicting, synced []int
+		lastObserved := none
+		for position, request := range requests {
+			isSync := func(step transition) bool { return slices.Contains(p.steps[request].ChangedObjects, step.SyncedObject) }
+			switch {
+			case request > start:
+			case slices.ContainsFunc(successors[position], func(earlier int) bool { return blocks.happensBefore(earlier, later) }):
+				lastObserved = position
+			case hasConflict(p.steps[request].Accesses, blocks[later].Accesses):
+				lastObserved, conflicting = position, append(conflicting, position)
+				successors[position] = append(successors[position], later)
+			case slices.ContainsFunc(p.steps[start:end], isSync):
+				synced = append(synced, position)
+			}
+		}
+		for _, position := range conflicting {
+			if position < lastObserved {
+				reorderings = append(reorderings, p.delayRequests(requests[:lastObserved+1], []int{position}))
+			}
+		}
+		// A sync conflicts with no write, but makes only those durable that have arrived.
+		if synced = slices.DeleteFunc(synced, func(position int) bool { return position > lastObserved }); len(synced) > 0 {
+			reorderings = append(reorderings, p.delayRequests(requests[:lastObserved+1], synced))
+		}
+	}
+	return reorderings
+}
+
+// delayRequests returns an order that begins with the steps in requests, apart from those at delayedPositions. It ascends
+// wherever no other rank has run in between, so that n requests with one preemption have 2^n orders and not n!.
+func (p *phase) delayRequests(requests, delayedPositions []int) Reordering {
+	last := &p.steps[requests[len(requests)-1]]
+	reordered, runStart := *last.exchange, 0
+	reordered.Indexes = nil
+	for position, request := range requests {
+		if position > 0 && request != requests[position-1]+1 {
+			runStart = len(reordered.Indexes)
+		}
+		if !slices.Contains(delayedPositions, position) {
+			reordered.Indexes = append(reordered.Indexes, p.steps[request].RequestNumber-1)
+			slices.Sort(reordered.Indexes[runStart:])
+		}
+	}
+	point := Point{Phase: reordered.Phase, Rank: reordered.Rank, StepCount: reordered.StepCount + len(reordered.Indexes)}
+	for index := range last.exchange.Indexes {
+		if !slices.Contains(reordered.Indexes, index) {
+			reordered.Indexes = append(reordered.Indexes, index)
+		}
+	}
+	blockEnd := last.sequence + 1
+	for index := requests[len(requests)-1] + 1; index < len(p.steps) && p.steps[index].node == last.node; index++ {
+		blockEnd = p.steps[index].sequence + 1
+	}
+	return Reordering{Order: reordered, Candidate: Candidate{Point: point, BlockEnd: blockEnd}}
+}
+
+// addReordering adds the tasks that repeat the phase after prefix with another order of one exchange.
+func (s *Search) addReordering(prefix Task, start PhaseResult, reordering Reordering) {
+	added := reordering.Order
+	prefix.Orders = slices.DeleteFunc(slices.Clone(prefix.Orders), func(other RequestOrder) bool { return compareExchanges(other, added) == 0 })
+	if !slices.IsSorted(added.Indexes) {
+		position, _ := slices.BinarySearchFunc(prefix.Orders, added, compareExchanges)
+		prefix.Orders = slices.Insert(prefix.Orders, position, added)
+	}
+	switch {
+	case prefix.IsBounded && !slices.Contains(prefix.Points, reordering.Candidate.Point):
+		s.addCandidate(prefix, start, reordering.Candidate)
+	case prefix.IsBounded || slices.ContainsFunc(prefix.Orders, func(other RequestOrder) bool { return other.Phase == added.Phase }):
+		s.addRoot(prefix, added.Phase, start)
+	}
+}

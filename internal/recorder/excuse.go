@@ -1,0 +1,213 @@
+package recorder
+
+import (
+	"cmp"
+	"slices"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+)
+
+// This file decides which errors of an execution of the search are premature timeouts. See await.go for the terms.
+
+// steppedExecution is an ended execution of the search.
+type steppedExecution struct {
+	ranks []*tracedRank
+	steps []ClassStep
+	// accesses is parallel to steps.
+	accesses [][]schedule.Access
+}
+
+func newSteppedExecution(r *recorder) steppedExecution {
+	return steppedExecution{r.ranks, r.stepper.steps, r.stepper.controller.ListAccesses()}
+}
+
+// listConflicts returns the changes of other ranks in the phase of the step read that conflict with it.
+func (e steppedExecution) listConflicts(read int) (changes []int) {
+	for index := range e.accesses {
+		if step := &e.steps[index]; step.isChange && step.Phase == e.steps[read].Phase && step.Rank != e.steps[read].Rank &&
+			schedule.HasConflict(e.accesses[index], e.accesses[read]) {
+			changes = append(changes, index)
+		}
+	}
+	return changes
+}
+
+// listReads returns the steps of observed that have accesses. Those of an erased iteration have none.
+func (e steppedExecution) listReads(observed observation) []int {
+	return slices.DeleteFunc(slices.Clone(observed.steps), func(step int) bool { return step >= len(e.accesses) || e.accesses[step] == nil })
+}
+
+// listAttempts returns the reads of the last awaited attempt of ended with each key, result and footprint, from the last to the first.
+func (e steppedExecution) listAttempts(rank *tracedRank, ended *timeout) (attempts [][]int) {
+	var listed []observation
+	for _, index := range slices.Backward(ended.awaited) {
+		attempt := rank.observations[index]
+		reads, isListed := e.listReads(attempt), false
+		for position, other := range listed {
+			isListed = isListed || attempt.hasSameResult(other) &&
+				slices.EqualFunc(reads, attempts[position], func(a, b int) bool { return slices.Equal(e.accesses[a], e.accesses[b]) })
+		}
+		if len(reads) > 0 && !isListed {
+			listed, attempts = append(listed, attempt), append(attempts, reads)
+		}
+	}
+	return attempts
+}
+
+// findCausingTimeout returns the timeout of rank that is the last race before its error, or nil. No other rank changes
+// what rank has observed since, except by a change that the attempts await. A refused call must also precede any change.
+func (e steppedExecution) findCausingTimeout(rank *tracedRank) *timeout {
+	isRefusedCall, isExplicit := rank.classifyError()
+	end := len(rank.observations)
+	if isRefusedCall {
+		end--
+	} else if !isExplicit {
+		return nil
+	}
+	for index := len(rank.timeouts) - 1; index >= 0; index-- {
+		candidate := &rank.timeouts[index]
+		if isRefusedCall && candidate.changeCount != rank.observations[end].changeCount {
+			continue
+		}
+		var awaited []int
+		for _, read := range slices.Concat(e.listAttempts(rank, candidate)...) {
+			awaited = append(awaited, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
+		}
+		phase, hasOtherCause := e.steps[rank.observations[candidate.end-1].steps[0]].Phase, false
+		for later := candidate.checkedStart; later < end && !hasOtherCause; later++ {
+			if _, isAttempt := slices.BinarySearch(candidate.attempts, later); isAttempt {
+				continue
+			}
+			var changes []int
+			for _, read := range e.listReads(rank.observations[later]) {
+				changes, hasOtherCause = append(changes, e.listConflicts(read)...), hasOtherCause || e.steps[read].Phase > phase
+			}
+			isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
+			hasOtherCause = hasOtherCause || len(changes) > 0 && !slices.ContainsFunc(changes, isAwaited)
+		}
+		if !hasOtherCause {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// listEndSteps returns, for each rank that fails by a timeout, the first step of that loop, and otherwise len(e.steps).
+// The later changes of such a rank help no other, or the ranks of a deadlock would excuse each other.
+func (e steppedExecution) listEndSteps() []int {
+	endSteps := slices.Repeat([]int{len(e.steps)}, len(e.ranks))
+	for index, rank := range e.ranks {
+		if cause := e.findCausingTimeout(rank); cause != nil {
+			endSteps[index] = rank.observations[cause.start].steps[0]
+		}
+	}
+	return endSteps
+}
+
+// findAwaitedChange reports whether another rank of e changes what reads, the steps of an attempt in original, have seen.
+// Both executions are equal before the last of reads. It is undecided after a change by the rank of reads, on which the
+// other ranks may depend.
+func (e steppedExecution) findAwaitedChange(original steppedExecution, reads, endSteps []int) (isFound, isDecided bool) {
+	first := original.steps[reads[0]]
+	for index := reads[0]; index < len(e.accesses) && e.steps[index].Phase == first.Phase; index++ {
+		conflicts := func(read int) bool {
+			return read <= index && schedule.HasConflict(e.accesses[index], original.accesses[read])
+		}
+		switch step := &e.steps[index]; {
+		case !step.isChange:
+		case step.Rank == first.Rank:
+			return false, false
+		case index < endSteps[step.Rank] && slices.ContainsFunc(reads, conflicts):
+			return true, true
+		}
+	}
+	return false, true
+}
+
+// findAbandonedWait returns the last timeout of rank if the rank has then returned without any change, or else nil.
+func findAbandonedWait(rank *tracedRank) *timeout {
+	if len(rank.timeouts) == 0 || !rank.hasReturned || rank.result != nil {
+		return nil
+	}
+	if last := &rank.timeouts[len(rank.timeouts)-1]; last.isIdle && last.changeCount == rank.recorder.stepper.ranks[rank.index].changeCount {
+		return last
+	}
+	return nil
+}
+
+// reportsTimeout reports whether rank has called fail right after it has read what another rank has changed between
+// its timeout, an element of causes, and its error.
+func (e steppedExecution) reportsTimeout(rank *tracedRank, causes []*timeout) bool {
+	if _, isExplicit := rank.classifyError(); !isExplicit || len(rank.observations) == 0 {
+		return false
+	}
+	for _, read := range e.listReads(rank.observations[len(rank.observations)-1]) {
+		for _, change := range e.listConflicts(read) {
+			other := e.steps[change].Rank
+			if cause := causes[other]; cause != nil && change < read && change > e.ranks[other].observations[cause.end-1].steps[0] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// probeFunction repeats an execution, but never selects rank from the step pauseStep on.
+type probeFunction func(rank, pauseStep int) (*recorder, error)
+
+// hasPrematureTimeout reports whether one of ended, which is indexed by rank, is not nil and premature.
+func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFunction) (bool, error) {
+	endSteps := e.listEndSteps()
+	var undecided [][]int
+	for index, current := range ended {
+		if current == nil {
+			continue
+		}
+		for _, reads := range e.listAttempts(e.ranks[index], current) {
+			if isFound, isDecided := e.findAwaitedChange(e, reads, endSteps); isFound {
+				return true, nil
+			} else if !isDecided {
+				undecided = append(undecided, reads)
+			}
+		}
+	}
+	for _, reads := range undecided {
+		probed, err := runProbe(e.steps[reads[0]].Rank, reads[len(reads)-1])
+		if err != nil {
+			return false, err
+		}
+		delayed := newSteppedExecution(probed)
+		if isFound, _ := delayed.findAwaitedChange(e, reads, delayed.listEndSteps()); isFound {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findExcusedRanks returns the processes whose errors are timeouts or report one, if a timeout of the execution is
+// premature or another error can be their cause.
+func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, err error) {
+	if !r.hasRankError {
+		return nil, nil
+	}
+	e, causes, ended := newSteppedExecution(r), make([]*timeout, len(r.ranks)), make([]*timeout, len(r.ranks))
+	for index, rank := range r.ranks {
+		causes[index] = e.findCausingTimeout(rank)
+		ended[index] = cmp.Or(causes[index], findAbandonedWait(rank))
+	}
+	hasOtherError := false
+	for index, rank := range r.ranks {
+		if causes[index] != nil || e.reportsTimeout(rank, causes) {
+			processes = append(processes, rank.process)
+		} else {
+			hasOtherError = hasOtherError || rank.hasReturned && rank.result != nil
+		}
+	}
+	if hasOtherError || len(processes) == 0 {
+		return processes, nil
+	}
+	if isPremature, err := e.hasPrematureTimeout(ended, runProbe); !isPremature {
+		return nil, err
+	}
+	return processes, nil
+}

@@ -1,0 +1,10 @@
+ranks = 2
+def run(io, rank):
+    if rank == 0:
+        for attempt in range(4):
+            if attempt == 3:
+                io.open("/f")
+            elif io.attempt(io.open, "/f") == None:
+                break
+    if rank >= 1:
+        io.create("/f")

@@ -1,0 +1,11 @@
+ranks = 2
+def run(io, rank):
+    if rank == 0:
+        for attempt in range(12):
+            if io.exists("/ready"):
+                return
+            if attempt % 4 == 3 and io.exists("/abort"):
+                return
+        fail("timeout")
+    if rank >= 1:
+        io.create("/ready")

@@ -1,0 +1,10 @@
+ranks = 8
+def run(io, rank):
+    if rank == 0:
+        io.create("/ready")
+    if rank >= 1:
+        for attempt in range(600):
+            if io.exists("/ready"):
+                return
+            print("rank %d: attempt %d" % (rank, attempt + 1))
+        fail("timeout")

@@ -1,0 +1,11 @@
+ranks = 2
+def run(io, rank):
+    if rank == 0:
+        waited = 0.0
+        while waited < 2.0 and not (io.exists("/a") and io.exists("/b")):
+            waited += 0.5
+        if waited >= 2.0:
+            fail("timeout")
+    if rank >= 1:
+        io.create("/a")
+        io.create("/b")
