@@ -38,7 +38,9 @@ type faultInjector struct {
 	// hasHappened is whether the trace has the mark of the fault.
 	hasHappened, hasRestarted, isInNextJob bool
 	// exchangeLimit, unless 0, is the number of exchanges after which the ranks poll for one that has ended.
-	exchangeLimit    int
+	exchangeLimit int
+	// idleRequestLimit is that of plan, for a RankOrder.
+	idleRequestLimit int
 	pauseDescription string
 	// failedClientCall is the outermost one in which a disk call has failed.
 	failedClientCall int32
@@ -49,29 +51,34 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 	if job.StartRestartableServers != nil {
 		job.startServers = job.StartRestartableServers
 	}
-	exchangeLimit := 0
+	exchangeLimit, idleRequestLimit := 0, 0
 	return search(func(fault faults.Fault) (*faults.Execution, error) {
 		endpoints, err := job.startServers()
 		if err != nil {
 			return nil, err
 		}
 		r := newRecorder(endpoints, job, plan{}, payloads)
-		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit}
+		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit, idleRequestLimit: idleRequestLimit}
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
 		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {
 			return nil, err
 		}
 		if fault.Kind == "" {
-			exchangeLimit = r.profile.getRequestLimit()
+			exchangeLimit, idleRequestLimit = r.profile.getRequestLimit(), r.profile.idleRequestCount+minimumIdleRequestLimit
 		}
 		r.fault.execution.Kind, r.fault.execution.ExpendableServers = fault.Kind, job.ExpendableServers
 		if fault.Pause != (faults.Pause{}) {
 			r.fault.execution.Kind = faults.PausedRestart
 			faults.ExtendDescription(&r.trace, r.fault.pauseDescription)
 		}
-		r.fault.execution.HasRacingHandler = job.RankCount > 1 && r.hasRunHandler()
+		if fault.RankOrder != 0 {
+			r.fault.execution.Kind = faults.OrderedHandlers
+			faults.ExtendDescription(&r.trace, plan{rankOrder: fault.RankOrder}.describeDifferences())
+		}
+		hasRunHandler := r.hasRunHandler()
 		r.removeFailedCalls()
+		r.fault.execution.HasUnsearchedHandler = hasRunHandler && (job.RankCount > 1 || len(listAssignments(job.Placement, &r.trace)) > 0)
 		r.trace.Workload = job.Workload
 		r.fault.execution.Trace = new(r.trace) // A pointer into r would keep the servers' disks alive.
 		return &r.fault.execution, nil
@@ -102,6 +109,10 @@ func (r *recorder) addFaultMark(process, call int32, name, description string) {
 // beginFault notes the description of the fault, with the client call in progress, and returns it.
 func (r *recorder) beginFault(description string, call int32) string {
 	r.fault.hasHappened, r.trace.Execution.Description = true, description+r.describeCall(",", call)
+	if r.fault.RankOrder != 0 { // The position of the fault holds only in the schedule of the baseline.
+		r.plan.rankOrder, r.plan.requestLimit = r.fault.RankOrder, r.fault.exchangeLimit
+		r.plan.idleRequestLimit = r.fault.idleRequestLimit
+	}
 	return r.trace.Execution.Description
 }
 
@@ -137,7 +148,7 @@ func (r *recorder) runNextJob(ctx context.Context, job Job) error {
 		r.addReceive(first, trace.None, r.addSend(rank.process, trace.None))
 	}
 	r.addFaultMark(first, trace.None, trace.NextJob, "")
-	r.fault.isInNextJob, r.gather = true, nil
+	r.fault.isInNextJob, r.gather, r.plan.rankOrder = true, nil, 0
 	var earlierCalls []Call
 	for index, call := range r.trace.Calls {
 		if !r.failedCalls[int32(index)] {

@@ -132,7 +132,7 @@ func (t *tracedRank) isPolling() bool {
 	return r.fault.exchangeLimit < 0
 }
 
-// hasRunHandler reports whether a rank has continued after one of its outermost calls has failed.
+// hasRunHandler reports whether a rank has done more than close files after one of its outermost calls has failed.
 func (r *recorder) hasRunHandler() bool {
 	hasFailed := map[int32]bool{}
 	for index := range r.trace.Events {
@@ -140,6 +140,7 @@ func (r *recorder) hasRunHandler() bool {
 		switch {
 		case event.IsFaultMark(trace.NextJob):
 			return false
+		case event.Op == trace.CallBegin && r.trace.Calls[event.Call].Name == "close":
 		case hasFailed[event.Process] && (event.Op == trace.CallBegin || event.Op == trace.Mark && event.Offset != trace.FaultOffset):
 			return true
 		case event.Op == trace.CallEnd && r.trace.Calls[event.Call].Parent == trace.None && r.trace.Calls[event.Call].HasFailed():

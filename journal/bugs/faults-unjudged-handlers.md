@@ -7,6 +7,8 @@
 - **Fix:** only reads and refused calls on names count, only with several ranks, and the kill is a bound of the verdict. `EINVAL`, `EBADF`, `EFBIG`,
   `ENAMETOOLONG`, invalid options of `Save` and panics of the Go runtime are findings. A handler in a job of several ranks is a bound too: its
   schedules are not searched.
+- **Then:** the ranks take turns from the fault on, in both orders, which finds the race of the case. A handler with another placement is a bound too.
+- **Still open:** a search of the schedules and placements. The position of a fault holds only in the schedule of the baseline, and the contract graph has no failed calls.
 - **Cost:** a handler that never ends runs up to the limit of 250,000 calls, for about 20 s.
 - **Test:** `TestErrorHandlersAreJudged`, `TestPanicDetectorFindsOnlyPanicsOfTheRuntime`; cases `stripefs/long-error-handler-is-killed-and-passes`,
   `stripefs/invalid-call-in-error-handler-passes` and `usage/fault-race-passes`.

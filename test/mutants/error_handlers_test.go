@@ -30,7 +30,7 @@ func TestErrorHandlersAreJudged(t *testing.T) {
 		"long loop of syncs":  {2, exitFailed, `[io.fsync_dir("/") for _ in range(1500)]; io.mkdir("/wrong")`, "error handlers"},
 		"closed handle":       {1, exitFailed, `file = io.create("/log"); io.close(file); io.write(file, 0, "a")`, ""},
 		"unknown layout":      {1, exitFailed, `io.checkpoint("/spare", 1, "a", layout="striped")`, ""},
-		"correct handler":     {1, exitPassed, `io.mkdir("/spare")`, ""},
+		"correct handler":     {1, exitPassed, `io.create("/spare")`, ""},
 		"handler that races":  {2, exitPassed, `io.mkdir("/spare")`, "error handlers"},
 		"poll that is killed": {2, exitPassed, `[io.exists("/out") for _ in range(1500)]; io.mkdir("/wrong")`, "a poll"},
 	} {
@@ -42,5 +42,31 @@ func TestErrorHandlersAreJudged(t *testing.T) {
 				t.Errorf("the bound is %q, expected %q", bound, test.bound)
 			}
 		})
+	}
+}
+
+func TestErrorHandlerRunsAfterTheOtherRanks(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	// The handler of rank 0 is short, so it precedes the test of rank 1 in the schedule of any seed.
+	scriptPath := writeWorkload(t, `
+ranks = 2
+def run(io, rank):
+    has_failed = rank == 0 and io.attempt(io.mkdir, "/out") != None
+    io.barrier()
+    if has_failed:
+        io.mkdir("/error")
+        io.mark("failed")
+    if rank == 1:
+        for index in range(5):
+            io.mkdir("/work%d" % index)
+        if not io.exists("/error"):
+            io.mark("committed")
+def check(io):
+    if io.reached("failed") and io.reached("committed"):
+        fail("the job has committed after an error")
+`)
+	if found := runCheck(t, exitFailed, "--faults", "io-error", "--skip-fix-tests", scriptPath)[0].Findings[0]; !strings.Contains(found.Message, "after an error") {
+		t.Errorf("the finding is %+v, expected that of the check", found)
 	}
 }

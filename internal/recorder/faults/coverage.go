@@ -10,11 +10,12 @@ import (
 const Coverage report.CoverageKind = "faults"
 
 var coverageTexts = map[string]string{
-	ServerRestart: "executions in which a server restarts",
-	IOError:       "executions in which a disk call fails",
-	ServerLoss:    "executions whose crashes destroy a server",
-	PausedRestart: "executions in which a server restarts and a rank is paused",
-	RankKill:      "executions in which a rank is killed",
+	ServerRestart:   "executions in which a server restarts",
+	IOError:         "executions in which a disk call fails",
+	ServerLoss:      "executions whose crashes destroy a server",
+	PausedRestart:   "executions in which a server restarts and a rank is paused",
+	OrderedHandlers: "executions in which the ranks take turns after a fault",
+	RankKill:        "executions in which a rank is killed",
 }
 
 // ListCoverage returns the entries of a report for one execution of l.
@@ -25,7 +26,7 @@ func (l FaultList) ListCoverage(execution *Execution) []report.CoverageEntry {
 		const format = "on the images that lose, tear or keep one disk call where a restarted server has over %d crash states"
 		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: fmt.Sprintf(format, StateLimit)})
 	}
-	if execution.HasRacingHandler && !l.IsTest {
+	if execution.HasUnsearchedHandler && !l.IsTest {
 		summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: "in the tested schedules of its error handlers"})
 	}
 	if execution.HasEndedPoll && !l.IsTest {

@@ -35,6 +35,8 @@ const (
 	ServerLoss = "server-loss"
 	// PausedRestart is a ServerRestart with a Pause.
 	PausedRestart = "paused-restart"
+	// OrderedHandlers is a fault with a RankOrder.
+	OrderedHandlers = "ordered-handlers"
 )
 
 // Fault is one fault at one position of the baseline. The zero value is none.
@@ -52,6 +54,11 @@ type Fault struct {
 	// HasPauses selects the restart for Execution.Pauses, unless it has a Pause.
 	HasPauses bool
 	Pause     Pause
+
+	// HasRankOrders selects the variants with a RankOrder, if the execution has an error handler and several ranks.
+	HasRankOrders bool
+	// RankOrder, unless 0, lets the ranks take turns from the fault on: 1 in ascending order, and -1 in descending order.
+	RankOrder int
 
 	// Errno and Effect describe a failed disk call.
 	Errno  syscall.Errno
@@ -75,8 +82,9 @@ type Execution struct {
 	Pauses []Pause
 	// RetryCount counts the repetitions of a disk call that has failed without an effect, in the same client call.
 	RetryCount int
-	// HasRacingHandler means that one of several ranks has continued after a failed call. No search of schedules covers that code.
-	HasRacingHandler bool
+	// HasUnsearchedHandler means that a rank has continued after a failed call, and that the execution has other schedules or
+	// placements. No search covers that code.
+	HasUnsearchedHandler bool
 	// HasEndedPoll means that the recorder has killed a rank which was polling for another, so the code after its poll has not run.
 	HasEndedPoll bool
 }

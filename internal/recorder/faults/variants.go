@@ -20,8 +20,8 @@ type Pause struct {
 	RequestNumber int
 }
 
-// RecordVariants yields the execution of fault, the same without each expendable server, those with its pauses, and the one
-// whose retries fail. It ends after an error.
+// RecordVariants yields the execution of fault, the same without each expendable server, those with its rank orders and
+// its pauses, and the one whose retries fail. It ends after an error.
 func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, error] {
 	return func(yield func(*Execution, error) bool) {
 		first, err := record(fault)
@@ -40,6 +40,14 @@ func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, er
 		}
 		if first.Trace.FindFaultMark(trace.FaultConsequence) != trace.None {
 			return // It fails already, and a call that never returns has thousands of pauses.
+		}
+		for _, order := range []int{1, -1} {
+			if ordered := fault; fault.HasRankOrders && first.HasUnsearchedHandler && len(first.SendCounts) > 1 {
+				ordered.RankOrder = order
+				if execution, err := record(ordered); !yield(execution, err) || err != nil {
+					return
+				}
+			}
 		}
 		for _, fault.Pause = range first.Pauses {
 			if paused, err := record(fault); !yield(paused, err) || err != nil {
