@@ -106,3 +106,14 @@ def run(io, rank):
 		t.Errorf("the races make %.0f allocations, expected at most 4 times the %.0f of the first executions", raceCount, firstCount)
 	}
 }
+
+func TestFailingRaceThatDoesNotRecurIsAnError(t *testing.T) {
+	s, request := newStripefsService(), newRacingRequest(t)
+	request.Workload.Files["a.star"], request.RetainsRaces = []byte(overwritingScript), true
+	result, _ := runRounds(t, request, func(request protocol.SelectionRequest) (protocol.SelectionResult, error) {
+		return s.continueSelection(request, 1)
+	})
+	if addedCount := result.EndIndex - result.StartIndex; addedCount != 1 {
+		t.Errorf("the loop over passing races adds %d executions, expected the one that holds the error", addedCount)
+	}
+}

@@ -1,12 +1,15 @@
 package explore
 
 import (
+	"errors"
 	"reflect"
 
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/branch"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 type queryKind uint8
@@ -94,12 +97,19 @@ type errorKey struct {
 	phaseIndex int
 	errorType  reflect.Type
 	message    string
+	// The other fields are those of a task.Failure, whose Error is only its message.
+	layer        task.Layer
+	damage, file string
+	site         trace.Site
 }
 
-// internError returns the first error of the phase that was equal to err in type and message.
+// internError returns the first error of the phase that was equal to err in type, message and the fields that decide its finding.
 func (x *explorer) internError(err error) error {
 	c := &x.queries
-	key := errorKey{x.rules.PhaseIndex, reflect.TypeOf(err), err.Error()}
+	key := errorKey{phaseIndex: x.rules.PhaseIndex, errorType: reflect.TypeOf(err), message: err.Error()}
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure {
+		key.layer, key.damage, key.file, key.site = failure.Layer, failure.Damage, failure.File, failure.Site
+	}
 	if c.errors == nil {
 		c.errors = map[errorKey]error{}
 	}
