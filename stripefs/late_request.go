@@ -3,6 +3,8 @@ package stripefs
 import (
 	"math"
 	"slices"
+
+	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // The request of a dead client can arrive after another job has stored and synced something in its place. So each request
@@ -55,10 +57,21 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 	case opWriteChunk:
 		return s.hasConflict(envelope, envelope.Attempt.ID.ClientID)
 	case opRemoveEntry, opRename, opBeginTruncate:
-		return !in.HoldsLocks && s.hasConflict(envelope, listChangedPaths(in)...)
+		return !in.HoldsLocks && s.hasConflict(envelope, s.listAffectedPaths(in)...)
 	default:
 		return false
 	}
+}
+
+// listAffectedPaths adds the inodes of their files to the entries that in can change. One without an image cannot change yet.
+func (s *restartableServer) listAffectedPaths(in *request) (paths []string) {
+	for _, localPath := range listChangedPaths(in) {
+		paths = append(paths, localPath)
+		if entry, _ := ParseEntry(s.images.groups[noGroup][localPath].Attributes[entryAttribute]); entry.Kind == disk.File {
+			paths = append(paths, getInodePath(entry.ID))
+		}
+	}
+	return paths
 }
 
 // listWriters returns the clients with an unfinished write to the bytes from start to end of file, except ownID.

@@ -29,12 +29,14 @@ func TestCallOfKilledClientDestroysNoLaterFile(t *testing.T) {
 	rewrite := []clientCall{newCreateCall("/b/result"), newSyncedWriteCall("/b/result", 7, threeUnits)}
 	overwrite := []clientCall{newSyncedWriteCall("/b/result", 7, threeUnits)}
 	for name, calls := range map[string][]clientCall{
-		"move":               append([]clientCall{newRenameCall("/a/file", "/b/result")}, publish...),
-		"rename":             append([]clientCall{newRenameCall("/b/file", "/b/result")}, publish...),
-		"unlink":             append([]clientCall{newPathCall((*stripefs.Client).Unlink, "/b/result")}, rewrite...),
-		"truncate":           append([]clientCall{newTruncateCall("/b/result", 10)}, overwrite...),
-		"write":              append([]clientCall{newWriteCall("/b/result", 100, 5000)}, overwrite...),
-		"write before a cut": {newWriteCall("/b/result", 100, 5000), newTruncateCall("/b/result", 0), newTruncateCall("/b/result", 9000)},
+		"move":                            append([]clientCall{newRenameCall("/a/file", "/b/result")}, publish...),
+		"rename":                          append([]clientCall{newRenameCall("/b/file", "/b/result")}, publish...),
+		"unlink":                          append([]clientCall{newPathCall((*stripefs.Client).Unlink, "/b/result")}, rewrite...),
+		"unlink of an overwritten file":   append([]clientCall{newPathCall((*stripefs.Client).Unlink, "/b/result")}, overwrite...),
+		"rename over an overwritten file": append([]clientCall{newRenameCall("/b/file", "/b/result")}, overwrite...),
+		"truncate":                        append([]clientCall{newTruncateCall("/b/result", 10)}, overwrite...),
+		"write":                           append([]clientCall{newWriteCall("/b/result", 100, 5000)}, overwrite...),
+		"write before a cut":              {newWriteCall("/b/result", 100, 5000), newTruncateCall("/b/result", 0), newTruncateCall("/b/result", 9000)},
 	} {
 		for killIndex, remainingCount := 0, -1; remainingCount < 0; killIndex++ {
 			cluster := startFaultyCluster(t, stripefs.DefaultModel)
@@ -52,6 +54,9 @@ func TestCallOfKilledClientDestroysNoLaterFile(t *testing.T) {
 				}
 				return nil
 			}))
+			if testutil.RequireValue(later.LookupPath("/b/result"))(t) == (stripefs.Entry{}) {
+				runCalls(t, later, newCreateCall("/b/result"))
+			}
 			runCalls(t, later, calls[1:]...)
 			expected := describeTree(t, later, "/b/result")
 			testutil.RequireValue(cluster.Exchange(delayed))(t)
