@@ -181,7 +181,7 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 	case err != nil:
 		return "", err
 	case end-offset > MaximumReadLength:
-		return "", syscall.EFBIG
+		return "", &task.LimitError{Reason: "a read has more than 1 GiB"}
 	case end > offset:
 		pieces, err = file.ReadPieces(v.Context, offset, end)
 	}

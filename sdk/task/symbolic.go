@@ -79,6 +79,8 @@ type Symbolic interface {
 	// FilterPossible returns the indexes of the conditions that may hold on path, which they must partition.
 	// Calls with the same site are alike, and search less if that has ruled nothing out. Site 0 always searches in full.
 	FilterPossible(path, partition []Condition, site int) []int32
+	// IsFeasible reports whether some state of the task satisfies path. Unlike FilterPossible, it searches until it knows.
+	IsFeasible(path []Condition) bool
 	// HasSkippedSearch reports whether FilterPossible has searched less than it does for site 0.
 	HasSkippedSearch() bool
 	// ReduceCondition returns a condition that is equivalent to condition on path, and no larger.

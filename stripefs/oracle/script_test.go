@@ -98,7 +98,7 @@ func TestCheckSpawnsFunctions(t *testing.T) {
 		{name: "items are copied", script: newCheck(`item = {"values": [], "count": 0}`, `io.for_each([item, {"values": [(1, None)], "count": 1}], check_item)`, `item["count"] = 5`)},
 		{name: "one item fails", script: newCheck(`io.for_each(["a", "c"], check_name)`), expected: checkFailed, message: `"c" is not "a"`},
 		{name: "names", script: newCheck(`io.for_each_name("/d", check_name)`), expected: checkFailed, message: `"b" is not "a"`},
-		{name: "closure", script: newCheck(`io.for_each([1], lambda io, item: None)`), expected: checkFailed, message: "lambda is not top-level"},
+		{name: "closure", script: newCheck(`io.for_each([1], lambda io, item: fail(item))`), expected: checkFailed, message: "fail: 1"},
 		{name: "function as item", script: newCheck(`io.for_each([[require]], require)`), expected: checkFailed, message: "expected plain data"},
 		{name: "cyclic item", script: newCheck(`item = []`, `item.append(item)`, `io.for_each([item], require)`), expected: checkFailed, message: "nested more than"},
 	})

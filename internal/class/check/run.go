@@ -90,10 +90,17 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	i.run, r.thread = nil, nil
 	interpreterPool.Put(i)
 	if err == nil {
-		r.usage.recordResult(function, result)
+		if misuse := describeIgnoredResult(function.Name(), function.Position(), result); misuse != nil && r.isSequential {
+			r.usage.recordScriptError(misuse)
+		} else if misuse != nil {
+			r.view.Context.Spawn(phaseName, sequentialKey)
+		}
 		return nil
 	}
 	if limit, isLimit := errors.AsType[*task.LimitError](err); isLimit {
+		if limit.Source == "" {
+			return &task.LimitError{Reason: limit.Reason, Source: script.GetErrorSource(err)}
+		}
 		return limit
 	}
 	if stop, isStop := errors.AsType[task.StopError](err); isStop {
@@ -189,19 +196,22 @@ func (r *run) HasReached(label string) starlark.Value {
 	return starlark.Bool(r.findMark(context, label, source).isReached(context))
 }
 
-// validateCallback returns an error unless function can run as a task below one of the given depth.
-func (c *Check) validateCallback(function *starlark.Function, depth int, source string) error {
+// validateDepth returns an error unless a callback can run below a function of the given depth.
+func validateDepth(depth int, source string) error {
 	if depth >= depthLimit {
 		return &task.LimitError{Reason: fmt.Sprintf("for_each is nested more than %d levels deep", depthLimit), Source: source}
-	}
-	if c.functionNames[function] == "" {
-		return fmt.Errorf("function %s is not top-level: pass the values that it needs in the items", function.Name())
 	}
 	return nil
 }
 
+// isInlineCallback reports whether for_each and for_each_name are plain loops for function, whatever the items. No task can
+// name a function that is not the value of a global.
+func (r *run) isInlineCallback(function *starlark.Function) bool {
+	return r.isSequential || r.functionNames[function] == ""
+}
+
 func (r *run) SpawnForEachItem(items starlark.Iterable, function *starlark.Function) error {
-	if err := r.validateCallback(function, r.depth, r.getSource()); err != nil {
+	if err := validateDepth(r.depth, r.getSource()); err != nil {
 		return err
 	}
 	for item := range starlark.Elements(items) {
@@ -218,7 +228,7 @@ func (r *run) SpawnForEachItem(items starlark.Iterable, function *starlark.Funct
 
 // startCallback spawns a callback of for_each, or calls it if it depends on the current run.
 func (r *run) startCallback(function *starlark.Function, item starlark.Value) error {
-	if r.isSequential || holdsContainer(item) && r.mayMutateItem(function) {
+	if r.isInlineCallback(function) || holdsContainer(item) && r.mayMutateItem(function) {
 		return r.callCallback(function, item)
 	}
 	key, err := r.addInvocation(invocation{function: function, item: item, depth: r.depth + 1})
@@ -238,10 +248,10 @@ func (r *run) callCallback(function *starlark.Function, item starlark.Value) err
 
 func (r *run) SpawnForEachName(path string, function *starlark.Function) error {
 	view := r.beginRead(path)
-	if err := r.validateCallback(function, r.depth, r.getSource()); err != nil {
+	if err := validateDepth(r.depth, r.getSource()); err != nil {
 		return err
 	}
-	if r.isSequential {
+	if r.isInlineCallback(function) {
 		names, err := view.ListDirectory(path)
 		if err != nil {
 			return err

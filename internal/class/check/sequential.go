@@ -10,7 +10,7 @@ import (
 )
 
 // Expectations, callbacks and the iterations of a divided loop are separate tasks. A task thus also runs in states that an earlier
-// statement rejects, where it may loop forever. It leaves such a state to the sequential task, which runs
+// statement rejects, where it may loop forever or return False. It leaves such a state to the sequential task, which runs
 // the whole check in program order. Only that task can end the job with an error.
 
 // sequentialKey is the key of the sequential task.

@@ -46,8 +46,13 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 		for _, coverage := range result.Coverage {
 			view.Context.AddCoverage(coverage)
 		}
-		if result.IgnoredVerdict != nil {
-			c.usage.recordResult(call.function, result.IgnoredVerdict)
+		for _, verdict := range result.IgnoredVerdicts {
+			if !call.isSequential {
+				symbolic.Spawn(verdict.Path, phaseName, sequentialKey)
+			} else if symbolic.IsFeasible(verdict.Path) {
+				c.usage.recordScriptError(describeIgnoredResult(verdict.Name, verdict.Position, verdict.Sample))
+				break
+			}
 		}
 	})
 }
@@ -60,6 +65,10 @@ type lazyHost struct {
 }
 
 func (h lazyHost) GetBlob(data string) *fsview.Blob { return h.blobs.getBlob(data) }
+
+func (h lazyHost) IsTopLevel(function *starlark.Function) bool {
+	return h.functionNames[function] != ""
+}
 
 func (h lazyHost) MayMutateItem(function *starlark.Function) bool { return h.mayMutateItem(function) }
 
@@ -84,7 +93,7 @@ func (h lazyHost) GetExpectationKey(source, path string, offset int64, expected 
 }
 
 func (h lazyHost) GetCallbackKey(function *starlark.Function, item starlark.Value, source string) (string, error) {
-	if err := h.validateCallback(function, h.depth, source); err != nil {
+	if err := validateDepth(h.depth, source); err != nil {
 		return "", err
 	}
 	return h.addInvocation(invocation{function: function, item: item, depth: h.depth + 1})

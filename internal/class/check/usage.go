@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/sdk/task"
@@ -27,16 +28,16 @@ type usageLog struct {
 	hasMarkedLabel bool
 }
 
-// recordResult follows a call of check or of a callback that has returned result.
-func (u *usageLog) recordResult(function *starlark.Function, result starlark.Value) {
+// describeIgnoredResult returns nil unless result, that of check or of a callback, is meant to fail a state.
+func describeIgnoredResult(name string, position syntax.Position, result starlark.Value) error {
 	description := "False"
 	if message, isString := result.(starlark.String); isString && message != "" {
 		description = "a string"
 	} else if verdict, isBoolean := result.(starlark.Bool); !isBoolean || bool(verdict) {
-		return
+		return nil
 	}
-	u.recordScriptError(fmt.Errorf("%s: %s returned %s, but results are ignored; call fail(message) to fail a state",
-		script.FormatSource(function.Position()), function.Name(), description))
+	return fmt.Errorf("%s: %s returned %s, but results are ignored; call fail(message) to fail a state",
+		script.FormatSource(position), name, description)
 }
 
 func (u *usageLog) recordScriptError(err error) {

@@ -3,7 +3,6 @@ package explore
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 
 	"lakemoor.example/crashcut/internal/base/taskrules"
 	"lakemoor.example/crashcut/internal/class/guard"
@@ -187,7 +186,7 @@ func (x *explorer) isEstimatedWithin(runLimit float64, run func()) bool {
 // interruptFunction precedes runs that are no part of the current function's search. The result must follow them.
 func (x *explorer) interruptFunction() (resumeFunction func()) {
 	interrupted, privateResults := x.scope, x.queries.private
-	x.queries.private, x.scope.effectDepths = slices.Clone(privateResults), nil
+	x.queries.private, x.scope.effectDepths = make([]resultCache, len(privateResults)), nil
 	return func() { x.scope, x.queries.private = interrupted, privateResults }
 }
 

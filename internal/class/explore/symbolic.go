@@ -210,6 +210,10 @@ func (r *symbolicRun) ReduceCondition(path []task.Condition, condition task.Cond
 	return task.Condition(reduced)
 }
 
+func (r *symbolicRun) IsFeasible(path []task.Condition) bool {
+	return isFeasible(r.x.table, r.x.table.And(r.assumed[0], guard.Guard(r.And(path...))))
+}
+
 func (r *symbolicRun) HasSkippedSearch() bool { return r.x.symbolicSolver.HasSkippedSearch }
 
 func (r *symbolicRun) GetSolverWork() int64 { return r.solverWork }

@@ -245,7 +245,8 @@ func (e *evaluator) callMethod(receiver value, name string, positional []value, 
 	}
 	operands := append([]value{receiver}, flattenArguments(positional, keywords)...)
 	call := func(operands []value) (value, error) {
-		if script.FillsSet(name) && slices.ContainsFunc(operands, script.IsLongRange) || script.ExceedsMethodLimit(operands[0], name, operands[1:]) {
+		arguments := slices.Concat(append([]starlark.Tuple{operands[1 : 1+len(positional)]}, listKeywords(operands[1+len(positional):])...)...)
+		if script.FillsSet(name) && slices.ContainsFunc(operands, script.IsLongRange) || script.ExceedsMethodLimit(operands[0], name, arguments) {
 			return nil, new(task.LimitError) // runStock leaves the state to the stock interpreter.
 		}
 		bound, err := getStockAttribute(operands[0], name)

@@ -1,6 +1,7 @@
 package lazy
 
 import (
+	"slices"
 	"sync"
 
 	"go.starlark.net/resolve"
@@ -45,6 +46,8 @@ type Host interface {
 	// GetCallbackKey returns the key of the task that calls function with item. If item is nil, it returns
 	// a prefix that a name completes.
 	GetCallbackKey(function *starlark.Function, item starlark.Value, source string) (string, error)
+	// IsTopLevel reports whether function is the value of a global, without which no task can call it.
+	IsTopLevel(function *starlark.Function) bool
 	// MayMutateItem reports whether function, a callback of for_each, may change a container that it receives.
 	MayMutateItem(function *starlark.Function) bool
 }
@@ -62,8 +65,17 @@ type Result struct {
 	HasExceededStepShare bool
 	// UnknownSumCount is the number of stored checksums without a known preimage.
 	UnknownSumCount int
-	// IgnoredVerdict is nil, or False or a string if the function returns False or a string that is not empty in some state.
-	IgnoredVerdict starlark.Value
+	// IgnoredVerdicts holds the results that are False or a string that is not empty.
+	IgnoredVerdicts []IgnoredVerdict
+}
+
+// IgnoredVerdict is a result that the function Name, which is defined at Position, has in some state on Path.
+type IgnoredVerdict struct {
+	Path     []task.Condition
+	Name     string
+	Position syntax.Position
+	// Sample is False, or any string that is not empty.
+	Sample starlark.Value
 }
 
 // Failure is an error at Position. Message is that of one state on Path, and File the latest file that was read.
@@ -193,6 +205,8 @@ type evaluator struct {
 	listedDirectories map[listedName]fsview.Node
 	// storedFields has the fields of each split by their offset in the file.
 	storedFields map[storedFieldKey]map[int64]*storedField
+	// askedLabels holds the unmarked labels that some state asks for.
+	askedLabels map[string]bool
 	// needsExactMatch holds the checksums that an earlier pass has found to lack a preimage.
 	needsExactMatch map[storedSum]bool
 }
@@ -237,7 +251,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
 	e.increments, e.ineffectiveCounts = map[condition]increment{}, map[forkSite]int{}
 	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
-	e.concatenations = map[[2]any]value{}
+	e.concatenations, e.askedLabels = map[[2]any]value{}, map[string]bool{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e
@@ -248,11 +262,11 @@ func (e *evaluator) callEntryFunction() value {
 	for _, argument := range e.call.Arguments {
 		arguments = append(arguments, e.importValue(argument, nil))
 	}
-	return e.recordVerdict(e.callValue(e.call.Function, arguments, nil))
+	return e.recordVerdict(e.call.Function, e.callValue(e.call.Function, arguments, nil))
 }
 
-// recordVerdict sets Result.IgnoredVerdict from the result of check or of a callback, and returns that result.
-func (e *evaluator) recordVerdict(result value) value {
+// recordVerdict adds to Result.IgnoredVerdicts the result of function, which is check or a callback, and returns that result.
+func (e *evaluator) recordVerdict(function, result value) value {
 	for _, current := range listCases(result) {
 		sample := e.getSample(current.value)
 		if _, isString := sample.(starlark.String); isString && isStock(current.value) && !bool(current.value.Truth()) {
@@ -262,9 +276,17 @@ func (e *evaluator) recordVerdict(result value) value {
 		} else if verdict, isBoolean := sample.(starlark.Bool); !isBoolean || bool(verdict) {
 			continue
 		}
-		if e.simplifyCondition(current.condition) != never {
-			e.result.IgnoredVerdict = sample
+		if e.simplifyCondition(current.condition) == never {
+			continue
 		}
+		verdict := IgnoredVerdict{Path: append(slices.Clone(e.path.conditions), current.condition), Sample: sample}
+		switch function := function.(type) {
+		case *starlark.Function:
+			verdict.Name, verdict.Position = function.Name(), function.Position()
+		case *closure:
+			verdict.Name, verdict.Position = function.definition.Name, function.definition.Pos
+		}
+		e.result.IgnoredVerdicts = append(e.result.IgnoredVerdicts, verdict)
 	}
 	return result
 }

@@ -69,19 +69,47 @@ func (e *evaluator) callIOMethod(builtin *starlark.Builtin, positional []value, 
 			return result
 		}
 	case name == "for_each" && len(positional) == 2:
-		callWith(starlark.Tuple{}, positional[1])
+		e.forkOnValue(positional[1], func(function value) value {
+			if _, isClosure := function.(*closure); isClosure {
+				return starlark.None
+			}
+			return callWith(starlark.Tuple{}, function)
+		})
 		return requireFlow(e.iterateValue(positional[0], func(item value, _ *junction) value {
 			e.chargeSteps(stepsPerCall)
-			return e.forkOnStock(positional[1], func(function value) value {
+			return e.forkOnValue(positional[1], func(function value) value {
 				callback, isFunction := function.(*starlark.Function)
-				if e.call.IsSequential || isFunction && mayHoldContainer(item) && e.call.Host.MayMutateItem(callback) {
+				if e.isInlineCallback(function) || isFunction && mayHoldContainer(item) && e.call.Host.MayMutateItem(callback) {
 					return e.callCallback(function, item)
 				}
 				return callWith(starlark.Tuple{item}, function)
 			})
 		}))
+	case name == "for_each_name" && len(positional) == 2:
+		if function, isClosure := positional[1].(*closure); isClosure {
+			return e.forkOnStock(positional[0], func(argument value) value {
+				path, isPath := argument.(starlark.String)
+				e.abandonWhere(newCondition(!isPath))
+				return e.callForEachNameInOrder(string(path), function)
+			})
+		}
 	}
 	return callWith(positional...)
+}
+
+// isInlineCallback reports whether for_each and for_each_name are plain loops for function, whatever the items.
+func (e *evaluator) isInlineCallback(function value) bool {
+	_, isClosure := function.(*closure)
+	callback, isFunction := function.(*starlark.Function)
+	return e.call.IsSequential || isClosure || isFunction && !e.call.Host.IsTopLevel(callback)
+}
+
+func (e *evaluator) callForEachNameInOrder(path string, function value) value {
+	return e.forkOnKind("for_each_name", path, disk.Directory, func(node fsview.Node) value {
+		return requireFlow(e.iterateValue(e.newList(e.listNames(node)), func(name value, _ *junction) value {
+			return e.callCallback(function, name)
+		}))
+	})
 }
 
 func mayHoldContainer(v value) bool {
@@ -95,7 +123,7 @@ func mayHoldContainer(v value) bool {
 func (e *evaluator) callCallback(function, item value) value {
 	stepCount, position := e.stepCount, e.position
 	e.stepCount = 0
-	e.recordVerdict(e.callValue(function, []value{ioModule, item}, nil))
+	e.recordVerdict(function, e.callValue(function, []value{ioModule, item}, nil))
 	e.stepCount, e.position = stepCount, position
 	return starlark.None
 }
@@ -363,6 +391,13 @@ func (c checker) ExpectData(path string, offset int64, expected string) {
 
 func (c checker) HasReached(label string) value {
 	c.admitLabel(label)
+	// The query of an unmarked label is evidence of a mistake, and a flow may have no state.
+	if !c.call.Host.IsMarked(label) && !c.askedLabels[label] {
+		if !c.IsFeasible(c.path.conditions) {
+			return starlark.False
+		}
+		c.askedLabels[label] = true
+	}
 	return c.evaluatePredicate(c.call.Host.QueryMark(label, c.getSource()))
 }
 
@@ -386,12 +421,11 @@ func (c checker) SpawnForEachName(path string, function *starlark.Function) erro
 	if err != nil {
 		return err
 	}
+	if c.isInlineCallback(function) {
+		c.callForEachNameInOrder(path, function)
+		return nil
+	}
 	c.forkOnKind("for_each_name", path, disk.Directory, func(node fsview.Node) value {
-		if c.call.IsSequential {
-			return requireFlow(c.iterateValue(c.newList(c.listNames(node)), func(name value, _ *junction) value {
-				return c.callCallback(function, name)
-			}))
-		}
 		for _, name := range c.listNames(node) {
 			c.spawnTask(keyPrefix+string(name.value.(starlark.String)), name.condition)
 		}

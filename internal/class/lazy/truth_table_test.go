@@ -67,6 +67,8 @@ func (s *truthTables) FilterPossible(path, partition []condition, _ int) (possib
 	return possible
 }
 
+func (s *truthTables) IsFeasible(path []condition) bool { return s.sets[s.And(path...)].Sign() != 0 }
+
 func (s *truthTables) Unite(operands ...condition) condition                 { return s.Or(operands...) }
 func (*truthTables) RelaxCondition(test condition) condition                 { return test }
 func (*truthTables) ReduceCondition(_ []condition, test condition) condition { return test }

@@ -16,6 +16,9 @@ import (
 // maximumPlainDepth leaves deeper values to the library, which detects cycles.
 const maximumPlainDepth = 16
 
+// maximumJSONDepth is the nesting up to which json.Valid accepts a text.
+const maximumJSONDepth = 10_000
+
 // JSONEncode is json.encode. It copies strings that need no escapes instead of quoting each rune.
 var JSONEncode = limitFormatting(starlark.NewBuiltin("json.encode",
 	func(thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
@@ -26,7 +29,21 @@ var JSONEncode = limitFormatting(starlark.NewBuiltin("json.encode",
 		return encodeWithLibrary(thread, positional, keywords)
 	}))
 
+// jsonEncodeIndent is json.encode_indent, which the library defines as json.indent of json.encode.
+var jsonEncodeIndent = starlark.NewBuiltin("json.encode_indent",
+	func(thread *starlark.Thread, builtin *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+		if err := starlark.UnpackPositionalArgs(builtin.Name(), positional, nil, 1, new(starlark.Value)); err != nil {
+			return nil, err
+		}
+		encoded, err := JSONEncode.CallInternal(thread, positional, nil)
+		if err != nil {
+			return nil, err
+		}
+		return libraryIndent.CallInternal(thread, starlark.Tuple{encoded}, keywords)
+	})
+
 var (
+	libraryIndent = starlarkjson.Module.Members["indent"].(*starlark.Builtin)
 	libraryEncode = starlarkjson.Module.Members["encode"].(*starlark.Builtin)
 	libraryDecode = starlarkjson.Module.Members["decode"].(*starlark.Builtin)
 	// escapeReplacer removes the library's escape of DEL, which RFC 8259 does not define.
@@ -53,9 +70,15 @@ func decodeJSON(
 	if err := starlark.UnpackArgs(builtin.Name(), positional, keywords, "x", &text, "default?", &fallback); err != nil {
 		return nil, err
 	}
-	decoded, err := libraryDecode.CallInternal(thread, positional, keywords)
+	var decoded starlark.Value
+	var err error
+	// The library recurses without a limit, so it describes only an invalid text that cannot be deep.
+	isValid := json.Valid([]byte(text))
+	if isValid || len(positional) == 0 || strings.Count(text, "[")+strings.Count(text, "{") <= maximumJSONDepth {
+		decoded, err = libraryDecode.CallInternal(thread, positional, keywords)
+	}
 	switch {
-	case len(positional) == 0, err == nil && json.Valid([]byte(text)):
+	case len(positional) == 0, err == nil && isValid:
 		return decoded, err
 	case fallback != nil:
 		return fallback, nil
@@ -69,7 +92,7 @@ type invalidJSONError struct{ error }
 // JSONModule is the predeclared module json.
 var JSONModule = func() *starlarkstruct.Module {
 	members := maps.Clone(starlarkjson.Module.Members)
-	members["encode"], members["decode"] = JSONEncode, JSONDecode
+	members["encode"], members["encode_indent"], members["decode"] = JSONEncode, jsonEncodeIndent, JSONDecode
 	return &starlarkstruct.Module{Name: starlarkjson.Module.Name, Members: members}
 }()
 

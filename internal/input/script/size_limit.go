@@ -158,9 +158,9 @@ func addLimitWrappers(node syntax.Node, wrapperNames map[*syntax.Expr]string) {
 	}
 }
 
-// FillsSet reports whether the method of a set with that name stores the elements of its arguments.
+// FillsSet reports whether the method of a set with that name traverses the elements of its arguments.
 func FillsSet(methodName string) bool {
-	return slices.Contains([]string{"symmetric_difference", "union", "update"}, methodName)
+	return slices.Contains([]string{"difference", "intersection", "issubset", "issuperset", "symmetric_difference", "union", "update"}, methodName)
 }
 
 func isIntegerLiteral(expression syntax.Expr) bool {

@@ -2,6 +2,7 @@ package script
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.starlark.net/starlark"
@@ -21,8 +22,8 @@ const (
 var textMethodNames = []string{"format", "join", "replace"}
 
 // estimateTextLength returns the total length of the strings in value, or a number from limit on. enclosing holds the lists and
-// dicts around value, which it may contain again.
-func estimateTextLength(value starlark.Value, limit int, enclosing []starlark.Value) (length int) {
+// dicts around value, which it may contain again. With expandsRanges, as in JSON, a range counts as the list of its elements.
+func estimateTextLength(value starlark.Value, limit int, enclosing []starlark.Value, expandsRanges bool) (length int) {
 	var elements starlark.Indexable
 	switch container := value.(type) {
 	case starlark.String, starlark.Bytes:
@@ -33,7 +34,14 @@ func estimateTextLength(value starlark.Value, limit int, enclosing []starlark.Va
 		elements = container
 	case *starlark.Dict:
 		elements = slices.Concat(container.Items()...)
+	case *starlark.Set:
+		elements = starlark.Tuple(slices.Collect(container.Elements()))
 	default:
+		if expandsRanges && IsLongRange(value) {
+			return limit
+		} else if expandsRanges && value.Type() == "range" {
+			return elementLength * starlark.Len(value)
+		}
 		return 0
 	}
 	if _, isTuple := value.(starlark.Tuple); !isTuple {
@@ -43,14 +51,14 @@ func estimateTextLength(value starlark.Value, limit int, enclosing []starlark.Va
 		enclosing = append(enclosing, value)
 	}
 	for index := 0; index < elements.Len() && length < limit; index++ {
-		length += elementLength + estimateTextLength(elements.Index(index), limit-length, enclosing)
+		length += elementLength + estimateTextLength(elements.Index(index), limit-length, enclosing, expandsRanges)
 	}
 	return length
 }
 
 // ExceedsFormatLimit reports whether restart and check refuse to format operand.
 func ExceedsFormatLimit(operand starlark.Value) bool {
-	return estimateTextLength(operand, textLengthLimit, nil) >= textLengthLimit
+	return estimateTextLength(operand, textLengthLimit, nil, false) >= textLengthLimit
 }
 
 // ExceedsMethodLimit reports whether restart and check refuse to call the method of receiver that has that name.
@@ -61,9 +69,9 @@ func ExceedsMethodLimit(receiver starlark.Value, name string, arguments starlark
 	}
 	switch name {
 	case "format":
-		return ExceedsFormatLimit(arguments)
+		return ExceedsFormatLimit(arguments) || estimateNamedFields(string(text), arguments) >= textLengthLimit
 	case "join":
-		return len(text)*(starlark.Len(arguments[0])-1)+estimateTextLength(arguments[0], textLengthLimit, nil) >= textLengthLimit
+		return len(text)*(starlark.Len(arguments[0])-1)+estimateTextLength(arguments[0], textLengthLimit, nil, false) >= textLengthLimit
 	case "replace":
 		var old, replacement string
 		count := -1
@@ -76,6 +84,32 @@ func ExceedsMethodLimit(receiver starlark.Value, name string, arguments starlark
 		return len(text)+count*(len(replacement)-len(old)) >= textLengthLimit
 	}
 	return false
+}
+
+// estimateNamedFields is estimateTextLength for the fields of template that have an index or a name, and so can repeat an operand.
+// arguments ends with the name and the value of each keyword argument.
+func estimateNamedFields(template string, arguments starlark.Tuple) (length int) {
+	operandLengths := map[string]int{"": 0}
+	for field := range strings.SplitSeq(template, "{") {
+		end := strings.IndexAny(field, "}!:")
+		if end < 0 {
+			continue
+		}
+		name := field[:end]
+		if _, isKnown := operandLengths[name]; !isKnown {
+			index, err := strconv.Atoi(name)
+			if err != nil {
+				for index = len(arguments) - 1; index > 0 && arguments[index-1] != starlark.Value(starlark.String(name)); {
+					index -= 2
+				}
+			}
+			if operandLengths[name] = 0; 0 <= index && index < len(arguments) && (err == nil || index > 0) {
+				operandLengths[name] = estimateTextLength(arguments[index], textLengthLimit, nil, false)
+			}
+		}
+		length += operandLengths[name]
+	}
+	return length
 }
 
 // limitedString is the receiver of one of textMethodNames. It serves no other operation.
@@ -122,7 +156,8 @@ func limitFormatting(stock *starlark.Builtin) *starlark.Builtin {
 	return starlark.NewBuiltin(stock.Name(),
 		func(thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 			isConversion := stock.Name() == "str" && len(arguments) == 1 && (arguments[0].Type() == "bytes" || arguments[0].Type() == "string")
-			if !isConversion && ExceedsFormatLimit(arguments) && readsCrashedFiles(thread) {
+			isJSON := strings.HasPrefix(stock.Name(), "json.")
+			if !isConversion && estimateTextLength(arguments, textLengthLimit, nil, isJSON) >= textLengthLimit && readsCrashedFiles(thread) {
 				return nil, newLimit(thread, textLimitReason)
 			}
 			return stock.CallInternal(thread, arguments, keywords)
