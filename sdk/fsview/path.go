@@ -4,6 +4,8 @@ import (
 	"path"
 	"strings"
 	"syscall"
+
+	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // The limits of POSIX file systems, in bytes.
@@ -16,6 +18,25 @@ func ValidatePath(name string) error {
 	}
 	if len(name) > pathLengthLimit {
 		return syscall.ENAMETOOLONG
+	}
+	return nil
+}
+
+// ValidateLookup returns the error of ValidatePath, or that of ValidateName for the first invalid component if its directory exists.
+func (v View) ValidateLookup(name string) error {
+	if err := ValidatePath(name); err != nil {
+		return disk.WrapError("lookup", name, err)
+	}
+	directory := "/"
+	for component := range strings.SplitSeq(path.Clean(name), "/") {
+		if invalid := ValidateName(component); invalid != nil {
+			node, err := v.ResolvePath(directory)
+			if err == nil && node.Kind == disk.Directory {
+				err = invalid
+			}
+			return disk.WrapError("lookup", name, err)
+		}
+		directory = path.Join(directory, component)
 	}
 	return nil
 }

@@ -210,26 +210,41 @@ type viewReader struct {
 }
 
 func (r viewReader) HasPath(path string) (starlark.Value, error) {
+	if err := r.view.ValidateLookup(path); err != nil {
+		return nil, err
+	}
 	exists, err := r.view.HasPath(path)
 	return starlark.Bool(exists), err
 }
 
 func (r viewReader) GetSize(path string) (starlark.Value, error) {
+	if err := r.view.ValidateLookup(path); err != nil {
+		return nil, err
+	}
 	size, err := r.view.GetSize(path)
 	return starlark.MakeInt64(size), err
 }
 
 func (r viewReader) ListDirectory(path string) (starlark.Value, error) {
+	if err := r.view.ValidateLookup(path); err != nil {
+		return nil, err
+	}
 	names, err := r.view.ListDirectory(path)
 	return script.NewStringList(names), err
 }
 
 func (r viewReader) ReadFile(path string, offset, length int64) (starlark.Value, error) {
+	if err := r.view.ValidateLookup(path); err != nil {
+		return nil, err
+	}
 	data, err := r.view.ReadFile(path, offset, length)
 	return starlark.Bytes(data), err
 }
 
 func (r viewReader) holdsData(path string, offset int64, expected string) (bool, error) {
+	if err := r.view.ValidateLookup(path); err != nil {
+		return false, err
+	}
 	return r.view.HoldsData(path, offset, expected, fsview.NewBlob)
 }
 

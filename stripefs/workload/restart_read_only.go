@@ -50,9 +50,10 @@ func resolveArgument(operation string, view fsview.View, arguments script.Argume
 	if err = arguments.Unpack("path", &name); err != nil {
 		return "", err
 	}
-	if err = fsview.ValidatePath(name); err == nil {
-		_, err = view.ResolveKind(name, expected)
+	if err = view.ValidateLookup(name); err != nil {
+		return "", err
 	}
+	_, err = view.ResolveKind(name, expected)
 	return path.Clean(name), disk.WrapError(operation, name, err)
 }
 

@@ -171,8 +171,36 @@ def run(io, rank):
 		`io.truncate(a, 0)`, `io.truncate(a, 3)`, `io.truncate(a, 7)`, `io.truncate(b, 509 + io.size("/a"))`,
 		`io.truncate(a, 5 if io.holds("/b", 512, "2") else io.size("/a") // 2)`,
 		`a = io.create("/a")`, `io.write(io.create("/c", stripe_count=2), 0, io.read_file("/a") + b"!")`, "return", `fail("stop")`,
-		`io.close(a)`, `io.unlink("/b")`, `io.truncate(a, io.size("/a") - 3)`, `io.create("/c", 11)`,
-	}, 4)
+		`io.close(a)`, `io.truncate(a, io.size("/a") - 3)`, `io.unlink("/b")`, `io.create("/c", 11)`,
+	}, 2)
+}
+
+func TestRestartRefusesInvalidArgumentsAsTheServersDo(t *testing.T) {
+	t.Parallel()
+	f := newRestartFixture(t, `
+def setup(io):
+    io.write(io.create("/a"), 0, "abc")
+def run(io, rank):
+    io.mkdir("/dir")
+    io.write(io.open("/a"), 3, "de")
+`)
+	calls := []string{
+		`io.truncate, file, io.size("/a") - 4`, `io.write, file, io.size("/a") - 4, "x"`, `io.write, file, -1, ""`, `io.read, file, -1, 1`,
+		`io.read, file, 0, -1`, `io.read, file, 1, 1 << 40`, `lambda: io.close(file) or io.close(file)`, `lambda: io.close(file) or io.fsync(file)`,
+	}
+	for _, path := range []string{`"relative"`, `"/dir/a\x00"`, `"/dir/\x00/b"`, `"/a/\x00"`, `"/dir/" + "x" * 256`, `"/dir/" + "x/" * 2048`} {
+		for _, call := range []string{
+			"exists, P", "size, P", "list_dir, P", "read_file, P", "holds, P, 0, 'a'", "open, P", "create, P", "mkdir, P", "rmdir, P", "unlink, P",
+			"fsync_dir, P", "rename, P, '/b'", "rename, '/a', P",
+		} {
+			calls = append(calls, "io."+strings.Replace(call, "P", path, 1))
+		}
+	}
+	for _, call := range calls {
+		if f.requireAgreement(t, `    file = io.open("/a"); store_result(io, io.attempt(`+call+"))", false) {
+			t.Errorf("the evaluator has abandoned %s", call)
+		}
+	}
 }
 
 func TestRestartChangesNamesAsTheStockInterpreterDoes(t *testing.T) {
@@ -203,7 +231,7 @@ def run(io, rank):
     io.unlink("/a")
 `).compareRestarts(t, "pass", []string{"True", `io.exists("/a")`, `not io.holds("/dir/b", 0, "X")`}, append(operations,
 		`io.rename("/dir/b", "/c")`, `io.write(io.create("/a"), 1, "bc")`, `io.for_each(["b"], remove_entry)`,
-		`io.attempt(io.unlink, "/" + "x" * 256)`,
+		`io.attempt(io.unlink, "/" + "x" * 256)`, `io.attempt(io.unlink, "/")`,
 	), 1)
 }
 
@@ -253,18 +281,19 @@ func TestRestartEncodesListingsAsTheStockInterpreterDoes(t *testing.T) {
 	f := newRestartFixture(t, listedFilesSource)
 	for encoded, decoders := range map[string][]string{
 		`json.encode(names)`: {"json.decode(%s)", "%s.count('c')"},
-		`json.encode({name: [len(names), 1.0, None] for name in names}) + "\n"`: {"json.decode(%s).items()"},
-		`"\n".join(names)`:                                                 {"%s.splitlines()", "%s.split()", `%s.split("\n")`},
-		`",".join(names) + ",end,"`:                                        {`%s.split(",")`},
-		`"".join([name + "\n" for name in names])`:                         {"%s.splitlines()", `%s.split("\n")`},
-		`"3\n" + " ".join(names) + " "`:                                    {`%s.partition("\n")`, `%s.partition("c")[2].split(" ")`, "%s.strip().split()", `%s.lstrip("3")`},
-		`"%d: %s\n" % (len(names), names)`:                                 {`%s.split(",")`, `%s.rstrip("\n")`},
-		`"<{0}{0!r}>".format("".join(names))`:                              {"%s"},
-		`"<{}>".format(",".join(names))`:                                   {`%s.strip(">").partition("<")`},
-		`json.encode({"names": tuple(names)})`:                             {"json.decode(%s)"},
-		`accumulate_lines(names)`:                                          {"%s.splitlines()", `%s.strip().split("\n")`},
-		`bytes([48 + int(name in names) for name in io.list_dir("/dir")])`: {"%s[1:]"},
-		`bytes("[" + "".join(names)) + b"]"`:                               {"%s[2:5]"},
+		`json.encode({name: [len(names), 1.0, None] for name in names}) + "\n"`: {"json.decode(%s).items()", "json.decode(%s.strip())", `json.decode(%s.partition("\n")[0])`, `json.decode(%s.strip("}"), 1)`},
+		`"v1\n " + json.encode(names) + " \n"`:                                  {`json.decode(%s.partition("\n")[2])`, "json.decode(%s[3:])", "json.decode(%s[1:], 1)", "json.decode(%s[3:12], 1)", "json.decode(%s.strip(), 1)"},
+		`"\n".join(names)`:                                                      {"%s.splitlines()", "%s.split()", `%s.split("\n")`},
+		`",".join(names) + ",end,"`:                                             {`%s.split(",")`},
+		`"".join([name + "\n" for name in names])`:                              {"%s.splitlines()", `%s.split("\n")`},
+		`"3\n" + " ".join(names) + " "`:                                         {`%s.partition("\n")`, `%s.partition("c")[2].split(" ")`, "%s.strip().split()", `%s.lstrip("3")`},
+		`"%d: %s\n" % (len(names), names)`:                                      {`%s.split(",")`, `%s.rstrip("\n")`},
+		`"<{0}{0!r}>".format("".join(names))`:                                   {"%s"},
+		`"<{}>".format(",".join(names))`:                                        {`%s.strip(">").partition("<")`},
+		`json.encode({"names": tuple(names)})`:                                  {"json.decode(%s)"},
+		`accumulate_lines(names)`:                                               {"%s.splitlines()", `%s.strip().split("\n")`},
+		`bytes([48 + int(name in names) for name in io.list_dir("/dir")])`:      {"%s[1:]"},
+		`bytes("[" + "".join(names)) + b"]"`:                                    {"%s[2:5]"},
 	} {
 		for _, decoder := range decoders {
 			for _, writer := range []string{`io.write(io.create("/index"), 0, %s)`, "store_chunks(io, %s)"} {

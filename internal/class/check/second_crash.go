@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -64,7 +65,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 		hasFailed := c.reportRestartFailures(context, symbolic, result)
 		for index, path := range result.Abandoned {
 			source := script.FormatSource(result.AbandonedPositions[index])
-			symbolic.Spawn(path, restartPhaseName, readOnlyPrefix+unevaluatedRestartReason+"\n"+source)
+			symbolic.Spawn(path, restartPhaseName, readOnlyPrefix+cmp.Or(result.AbandonedReasons[index], unevaluatedRestartReason)+"\n"+source)
 		}
 		if overlay.HasCrashed {
 			outcome.hasFailed, overlay.IsBypassed = symbolic.Or(hasFailed, overlay.IsBypassed), task.Never

@@ -104,6 +104,8 @@ func (e *evaluator) callUniversal(name string, arguments []value) value {
 			pairs := e.newList(entries)
 			if state := getContainer(first); state != nil {
 				pairs.entryOrder = state.entryOrder
+			} else if _, isText := first.(*elementIterator); isText {
+				pairs.isChain = true
 			}
 			for index, position := range e.listPositions(entries, start) {
 				if pairs.isChain {

@@ -173,6 +173,9 @@ func (e *evaluator) encodeCounter(c *choice, step int64) *number {
 		}))
 	}
 	c.encoded.source.exact, c.encoded.source.isCounter = conditions, true
+	if c.encoded.offset == 0 {
+		c.encoded.source.derivation = c.derivation
+	}
 	return c.encoded
 }
 

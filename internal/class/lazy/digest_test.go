@@ -35,7 +35,7 @@ func TestListedEncodingsAreInvertedExactly(t *testing.T) {
 			`((c >> 15 | c << 17) + 0xa282ead8) & 0xffffffff`, `(c % 65536) * 65536 + c // 65536`, `str(c + 5)`, `repr(c)`,
 			`bytes([c >> shift & 255 for shift in (0, 8, 16, 24)])[::-1]`, `b"x" + bytes("%x" % c)`, `"%s=%X%%%d" % ("sum", c, 7)`,
 			`("0000000%x" % c)[-8:].upper()`, `("crc " + str(c) + " " * 16)[:16]`, `"0" * (10 - len(str(c))) + str(c)`,
-			`"{}:{}".format(1, c)`,
+			`"{}:{}".format(1, c)`, `str(c - 1)`, `("%x" % (c + (1 << 32)))[1:]`, `int("%x" % (c | 1 << 32), 16)`,
 			`(str(c) + "0" * 9)[:10]`, `"%o" % c`, `"".join(["0123456789abcdef"[c >> shift & 15] for shift in range(0, 32, 4)])`,
 			`"".join(["%x%x" % (c >> shift + 4 & 15, c >> shift & 15) for shift in range(0, 32, 8)])`,
 		},
@@ -71,7 +71,7 @@ func TestOtherOperationsAreNotInjective(t *testing.T) {
 	for algorithm, expressions := range map[checksum.Algorithm][]string{
 		checksum.CRC32: {
 			`c & 0xffff`, `c % 4294967291`, `c * 3`, `c ^ c >> 1`, `str(c)[:9]`, `("%x" % c)[1:]`, `len(str(c))`, `(c + 1) >> 1`,
-			`abs(c - 5)`, `c * min(c, 1)`, `str(c).lstrip("1")`, `"%d%x" % (c, c)`, `str(c - 1)`,
+			`abs(c - 5)`, `c * min(c, 1)`, `str(c).lstrip("1")`, `"%d%x" % (c, c)`, `str(c - 1)[1:]`,
 		},
 		checksum.SHA256: {`c[:7]`, `"abc".removeprefix(c)`, `c.replace("0" * 20, "")`, `c.strip("x")`, `c.removeprefix("1234567890")`},
 	} {

@@ -162,14 +162,15 @@ func (w *segmentWriter) writeJSON(isPresent condition, v value, depth int) {
 func (e *evaluator) decodeEncoded(t *text, fallback value) value {
 	d, start := t.findEncodedRange()
 	isScalar := func(current guarded) bool { return getContainer(current.value) == nil }
-	if d == nil || start != 0 || slices.ContainsFunc(listCases(d.operand), isScalar) {
+	if d == nil || d.operand == nil || start > int64(len(d.prefix)) || strings.Trim(d.prefix[start:], jsonWhitespace) != "" ||
+		slices.ContainsFunc(listCases(d.operand), isScalar) {
 		// The parser would combine the variants of all bytes, whereas an enumeration finds only the possible contents.
 		if slices.ContainsFunc(t.spans, func(current span) bool { return current.source.hasDependentCells }) {
 			return e.decodeStockJSON(t, fallback)
 		}
 		return nil
 	}
-	return e.forkOnCondition(d.getLength().testAtLeast(t.length.maximum+1+d.whitespaceLength), func() value {
+	return e.forkOnCondition(d.getLength().testAtLeast(start+t.length.maximum+1+int64(len(d.whitespace))), func() value {
 		if fallback == nil {
 			return e.failFlow("json.decode: the input is not valid JSON")
 		}

@@ -22,7 +22,7 @@ func (e *evaluator) callEncodedMethod(t *text, name string, arguments []value) v
 		if len(separator) != 1 || !isASCII(string(separator)) {
 			return nil
 		} else if name == "partition" {
-			return e.partitionSegments(d.segments, string(separator))
+			return e.partitionSegments(d, string(separator))
 		}
 		isSeparator = func(character rune) bool { return character == rune(separator[0]) }
 	}
@@ -32,15 +32,21 @@ func (e *evaluator) callEncodedMethod(t *text, name string, arguments []value) v
 	case name == "splitlines" && len(arguments) == 0:
 		return e.splitSegments(d.segments, func(character rune) bool { return character == '\n' }, true, false)
 	case strings.HasSuffix(name, "strip"):
-		segments := slices.Clone(d.segments)
+		segments, stripped := slices.Clone(d.segments), &encodedData{prefix: d.prefix, whitespace: d.whitespace}
+		if !strings.ContainsFunc("[]{}", isSeparator) { // Only the encoding of a container is decoded from its operand.
+			stripped.operand = d.operand
+		}
 		if name != "rstrip" {
+			stripped.prefix = strings.TrimLeftFunc(d.prefix, isSeparator)
 			segments = e.stripSegments(segments, func(content string) string { return strings.TrimLeftFunc(content, isSeparator) })
 		}
 		if slices.Reverse(segments); name != "lstrip" {
+			stripped.whitespace = strings.TrimRightFunc(d.whitespace, isSeparator)
 			segments = e.stripSegments(segments, func(content string) string { return strings.TrimRightFunc(content, isSeparator) })
 		}
 		slices.Reverse(segments)
-		return e.newEncodedText(&encodedData{segments: segments})
+		stripped.segments = segments
+		return e.newEncodedText(stripped)
 	}
 	return nil
 }
@@ -62,10 +68,10 @@ func (e *evaluator) stripSegments(segments []segment, strip func(string) string)
 	return stripped
 }
 
-func (e *evaluator) partitionSegments(segments []segment, separator string) value {
+func (e *evaluator) partitionSegments(d *encodedData, separator string) value {
 	var head, tail []segment
 	isFound := never
-	for _, current := range segments {
+	for _, current := range d.segments {
 		before, after, hasSeparator := strings.Cut(current.content, separator)
 		head = append(head, segment{e.And(current.condition, isFound.Not()), before})
 		tail = e.appendSegments(tail, current.condition, []segment{{isFound, current.content}, {isFound.Not(), after}})
@@ -74,7 +80,14 @@ func (e *evaluator) partitionSegments(segments []segment, separator string) valu
 		}
 	}
 	middle := e.selectValue(isFound, starlark.String(separator), starlark.String(""))
-	return starlark.Tuple{e.newEncodedText(&encodedData{segments: head}), middle, e.newEncodedText(&encodedData{segments: tail})}
+	before, after := &encodedData{segments: head}, &encodedData{segments: tail}
+	if _, rest, isInPrefix := strings.Cut(d.prefix, separator); isInPrefix {
+		after.operand, after.prefix, after.whitespace = d.operand, rest, d.whitespace
+	} else if separator < " " { // json.encode escapes it.
+		before.operand, before.prefix = d.operand, d.prefix
+		before.whitespace, _, _ = strings.Cut(d.whitespace, separator)
+	}
+	return starlark.Tuple{e.newEncodedText(before), middle, e.newEncodedText(after)}
 }
 
 // splitSegments returns the list of the fields between separators, or nil if one may span two segments in the flow.

@@ -29,9 +29,9 @@ type encodedData struct {
 	segments []segment
 	// starts has the position of each segment, and lastly the length.
 	starts []number
-	// operand is nil, or the argument of json.encode, whose result whitespaceLength bytes follow.
-	operand          value
-	whitespaceLength int64
+	// operand is nil, or the argument of json.encode, whose result lies between prefix and whitespace.
+	operand            value
+	prefix, whitespace string
 }
 
 func (d *encodedData) getLength() number { return d.starts[len(d.segments)] }
@@ -165,7 +165,9 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 	}
 	joined := &encodedData{segments: slices.Concat(operands[0].segments, operands[1].segments)}
 	if suffix, _, isString := asString(right); isString && strings.Trim(suffix, jsonWhitespace) == "" {
-		joined.operand, joined.whitespaceLength = operands[0].operand, operands[0].whitespaceLength+int64(len(suffix))
+		joined.operand, joined.prefix, joined.whitespace = operands[0].operand, operands[0].prefix, operands[0].whitespace+suffix
+	} else if prefix, _, isString := asString(left); isString {
+		joined.operand, joined.prefix, joined.whitespace = operands[1].operand, prefix+operands[1].prefix, operands[1].whitespace
 	}
 	if e.concatenations[key] == nil {
 		e.concatenations[key] = e.newEncodedText(joined)

@@ -58,8 +58,9 @@ type Result struct {
 	Spawns   []Spawn
 	// Abandoned holds the paths that the stock interpreter has to evaluate.
 	Abandoned [][]task.Condition
-	// AbandonedPositions is parallel to Abandoned.
+	// AbandonedPositions and AbandonedReasons are parallel to Abandoned. A reason is empty if the run budget may be the cause.
 	AbandonedPositions []syntax.Position
+	AbandonedReasons   []string
 	Coverage           []task.Coverage
 	// HasExceededStepShare means that a flow was abandoned for the steps of one rank, which a restart of all ranks may be granted.
 	HasExceededStepShare bool

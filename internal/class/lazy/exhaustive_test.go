@@ -138,11 +138,12 @@ func TestSearchesMatchStockInterpreterOnAllShortTexts(t *testing.T) {
 	const expressions = `X in s ¦ bytes(X) in d ¦ s == X ¦ s.count(X) ¦ s.startswith(X) ¦ s.endswith(X) ¦ X.startswith(s)
 		s.find(X) ¦ s.rfind(X) ¦ s.index(X, 1) ¦ s.rindex(X, 1, 4) ¦ s.removeprefix(X) ¦ s.removesuffix(X)
 		s.split(X) ¦ s.rsplit(X) ¦ s.split(X, 1) ¦ s.rsplit(X, 1) ¦ s.partition(X) ¦ s.rpartition(X) ¦ s.strip(X)
+		s.find(X, None, 4) ¦ s.rfind(X, 1, None) ¦ s.count(X, None) ¦ s.startswith(X, 1, None) ¦ s.split(X, 17) ¦ X.join(s.split(X)[:2])
 		s.split(X)[1:-1] ¦ s.split(X)[-2] ¦ len(s.split(X)) ¦ X.join(s.split("b")) == "aab"
 		[(f.find("a"), f.rfind("b"), "ab" in f, f.rstrip("b"), f.lstrip("a"), f.split("a")) for f in s.split(X)]
 		[(f.rpartition(X), f.rsplit(X, 1), f[-2:], f[f.rfind(X) + 1:]) for f in s.split("bb")] ¦ [f.rpartition(X) for f in s.split("b")]
 		[(X in f, f.partition(X), f.endswith(X), X in f + "ab") for f in s[1:].split("b")]`
-	for _, separator := range []string{"a", "aa", "ab", "aab", "aba", "abb"} {
+	for _, separator := range []string{"a", "aa", "aaa", "ab", "aab", "aba", "abb"} {
 		requireSameResults(t, strings.ReplaceAll(expressions, "X", `"`+separator+`"`),
 			textFamily{listStrings("ab", 1), 6}, textFamily{listStrings("ab", 3), 2})
 	}
@@ -154,6 +155,8 @@ func TestLinesAndSlicesMatchStockInterpreterOnAllShortTexts(t *testing.T) {
 		[field.splitlines(True) for field in s.split(" ")] ¦ s.isdigit() ¦ s.isspace() ¦ int(s) ¦ len(d) ¦ any(d.elems())
 		d[1:3] ¦ d[-2:] ¦ d[:-1] ¦ d[-3:-1] ¦ d[2] ¦ d[-2] ¦ d[:len(d) // 2] ¦ d + d[1:] ¦ d + b"1" == b"11" ¦ d[:2] == d[2:]
 		s.startswith(s[2:]) ¦ sorted(s.split(" ")) ¦ {field: 1 for field in s.split(" ")}
+		enumerate(d.elems(), 2) ¦ [i for i, b in enumerate(s.elems()) if b == "1"] ¦ max(d.elems()) ¦ set(d.elems()) ¦ zip(d.elems(), s[1:].elem_ords())
+		len([b for b in d.elems() if b == 49]) + len([b for b in d.elems() if b != 49]) ¦ s.count("1") + s.count(" ") + s.count("\n")
 		max([set(field.elems()) for field in s.split(" ")])
 		sorted(s.split("1"), key = lambda field: [set(field.elems())], reverse = True)`
 	requireSameResults(t, expressions, textFamily{listStrings("1 \n\x00", 1), 4}, textFamily{listStrings("1 \n\r", 2), 2})

@@ -2,6 +2,7 @@ package lazy
 
 import (
 	"math/big"
+	"strconv"
 
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
@@ -18,7 +19,7 @@ func (e *evaluator) chargeSteps(count int) {
 	if e.stepCount > stepLimit || e.hasExceededSteps && e.stepCount > stepLimit/1000 {
 		e.hasExceededSteps = e.hasExceededSteps || e.whileDepth > 0
 		e.result.HasExceededStepShare = e.restart != nil && e.call.Filter != nil
-		e.abandonFlow()
+		e.abandonWithReason("restart ran more than " + strconv.Itoa(stepLimit) + " interpreter steps")
 	}
 	e.chargeWork(2 * count)
 }

@@ -170,10 +170,18 @@ func (e *evaluator) failFlow(message string) value {
 }
 
 // abandonFlow leaves the states of the flow to the stock interpreter. It does not return.
-func (e *evaluator) abandonFlow() value {
+func (e *evaluator) abandonFlow() value { return e.abandonWithReason("") }
+
+// abandonCall is abandonWhere for states that no budget would help. reason is the task.LimitError.Reason for a restart.
+func (e *evaluator) abandonCall(isUnsupported condition, reason string) {
+	e.forkOnCondition(isUnsupported, func() value { return e.abandonWithReason(reason) }, returnNone)
+}
+
+func (e *evaluator) abandonWithReason(reason string) value {
 	if e.selectSample == nil {
 		e.result.Abandoned = append(e.result.Abandoned, slices.Clone(e.path.conditions))
 		e.result.AbandonedPositions = append(e.result.AbandonedPositions, e.position)
+		e.result.AbandonedReasons = append(e.result.AbandonedReasons, reason)
 	}
 	e.endedCount++
 	panic(endOfFlow{})

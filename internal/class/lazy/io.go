@@ -18,6 +18,8 @@ import (
 // stepsPerCall is what the stock interpreter charges for a call of a method of io.
 const stepsPerCall = 50
 
+const readLimitReason = "restart reads or changes a stored file of more than 1 GiB"
+
 // ioModule is the argument io. Its methods take stock arguments, and return lazy values.
 var ioModule *starlarkstruct.Module
 
@@ -227,13 +229,15 @@ func (e *evaluator) openText(node fsview.Node, offset, length int64, defersCells
 	if content := e.call.Overlay.getContent(node); content != nil {
 		offset = min(offset, fsview.MaximumOffset)
 		available := content.length.addConstant(-offset).clampRange(0, length)
-		e.abandonWhere(available.testAtLeast(fsview.MaximumReadLength + 1))
+		if !defersCells {
+			e.abandonCall(available.testAtLeast(fsview.MaximumReadLength+1), readLimitReason)
+		}
 		return content.getSubtext(offset, available)
 	}
 	opened := e.openFile(node)
 	available := opened.size.addConstant(-min(offset, fsview.MaximumOffset)).clampRange(0, length)
 	if available.maximum > fsview.MaximumReadLength {
-		e.abandonWhere(available.testAtLeast(fsview.MaximumReadLength + 1))
+		e.abandonCall(available.testAtLeast(fsview.MaximumReadLength+1), readLimitReason)
 		available = e.narrowNumber(available).clampRange(0, fsview.MaximumReadLength)
 	}
 	var failures []condition

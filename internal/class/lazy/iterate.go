@@ -178,6 +178,25 @@ func (e *evaluator) iterateText(iterator *elementIterator, body loopBody, exit *
 	return starlark.None
 }
 
+// listElements returns an entry for each byte of t, the text of iterator in the flow. Each implies its predecessor.
+func (e *evaluator) listElements(iterator *elementIterator, t *text) (entries []guarded) {
+	for _, current := range e.listPieces(t) {
+		elements := make([][]value, len(current.variants))
+		for index, variant := range current.variants {
+			elements[index] = slices.Collect(starlark.Elements(e.newStockIterator(iterator, variant).(starlark.Iterable)))
+		}
+		isPresent := t.length.testAtLeast(current.position + 1)
+		for offset := range elements[0] {
+			cases := make([]guarded, len(elements))
+			for index := range cases {
+				cases[index] = guarded{current.conditions[index], elements[index][offset]}
+			}
+			entries = append(entries, guarded{isPresent, e.mergeCases(cases)})
+		}
+	}
+	return entries
+}
+
 // forkOnEntries calls body with the entries of each case of iterable, which it must not modify or keep.
 func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) value {
 	return e.forkOnValue(iterable, func(iterable value) value {
@@ -196,7 +215,11 @@ func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) va
 				entries = append(entries, guarded{iterable.stop.testAtLeast(element + 1), starlark.MakeInt64(element)})
 			}
 		case *elementIterator:
-			return e.forkOnStock(iterable, func(stock value) value { return e.forkOnEntries(stock, body) })
+			t := e.narrowText(iterable.text)
+			if e.hasFewContents(t) {
+				return e.forkOnStock(iterable, func(stock value) value { return e.forkOnEntries(stock, body) })
+			}
+			entries = e.listElements(iterable, t)
 		case starlark.Iterable:
 			if script.IsLongRange(iterable) {
 				return e.abandonFlow()

@@ -170,7 +170,7 @@ func (e *evaluator) performCall(call fsview.SimulatedCall, handle value) value {
 	arguments := []value{path}
 	switch call.Name {
 	case "lookup":
-		return e.forkOnLink(e.requirePath(path), func(last link, _ error) value { return starlark.MakeInt(int(last.node.Kind)) })
+		return e.forkOnNodeOrAbsence(call.Path, func(node fsview.Node) value { return starlark.MakeInt(int(node.Kind)) })
 	case "rename":
 		arguments = []value{path, starlark.String(call.NewPath)}
 	case "read_file":

@@ -125,6 +125,10 @@ func (e *evaluator) isListed(entry guarded) bool {
 
 // isEntryCount reports whether n is a result of countEntries plus n.offset, without clamping.
 func (n number) isEntryCount() bool {
-	return n.source != nil && n.source.entries != nil &&
-		n.minimum == n.source.values[0]+n.offset && n.maximum == n.source.values[len(n.source.values)-1]+n.offset
+	return n.source != nil && n.source.entries != nil && n.isUnclamped()
+}
+
+// isUnclamped reports whether n, which is not constant, has each value of its source plus n.offset.
+func (n number) isUnclamped() bool {
+	return n.minimum == n.source.values[0]+n.offset && n.maximum == n.source.values[len(n.source.values)-1]+n.offset
 }

@@ -136,7 +136,13 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 	name := builtin.Name()
 	if ioModule.Members[name] == value(builtin) {
 		e.chargeSteps(restartStepsPerCall - stepsPerCall)
-		return e.callIOMethod(builtin, positional, keywords)
+		if _, isChecksum := findAlgorithm(name); isChecksum || e.restart.attemptFrame == nil || len(positional) == 0 {
+			return e.callIOMethod(builtin, positional, keywords)
+		}
+		// An error cannot leave the enumeration of a path for io.attempt, so the call follows that.
+		return e.forkOnArgument(positional[0], func(path value) value {
+			return e.callIOMethod(builtin, replaceOperand(positional, 0, path), keywords)
+		})
 	}
 	e.chargeSteps(restartStepsPerCall)
 	method, isSupported := writeMethods[name]

@@ -27,27 +27,35 @@ func (h *fileHandle) Freeze()               {}
 func (h *fileHandle) Truth() starlark.Bool  { return true }
 func (h *fileHandle) Hash() (uint32, error) { return starlark.String(h.path).Hash() }
 
-// requireHandle abandons the states in which argument is not an open handle, or its file has been removed and needsFile is set.
+// offsetLimit bounds the offset of a write and the size of a truncate.
+const offsetLimit = 8 << 30
+
+// requireHandle raises the error of a closed handle. It abandons the states in which argument is none, or its file has been removed
+// and needsFile is set.
 func (e *evaluator) requireHandle(argument value, needsFile bool) *fileHandle {
 	handle, isHandle := argument.(*fileHandle)
 	if !isHandle {
 		e.abandonFlow()
 	}
-	if e.abandonWhere(handle.isClosed); needsFile {
-		e.abandonWhere(e.testRemoved(handle.file))
+	e.forkOnCondition(handle.isClosed, func() value { return e.raiseError(fmt.Errorf("%s: %w", handle.path, syscall.EBADF)) }, returnNone)
+	if needsFile {
+		e.abandonCall(e.testRemoved(handle.file), "restart uses the handle of a removed file")
 	}
 	return handle
 }
 
-// requireOffset returns an integer argument, and abandons the states in which it is negative or beyond what can be read.
+// requireOffset returns an integer argument. It raises the error of a negative one, and abandons the states beyond offsetLimit.
 func (e *evaluator) requireOffset(argument value) number {
 	offset, isInteger := asNumber(argument)
-	if !isInteger {
-		e.abandonFlow()
-	}
-	e.abandonWhere(e.Or(offset.testAtLeast(0).Not(), offset.testAtLeast(fsview.MaximumReadLength+1)))
-	return offset.clampRange(0, fsview.MaximumReadLength)
+	e.abandonCall(newCondition(!isInteger), offsetLimitReason)
+	e.forkOnCondition(offset.testAtLeast(0), returnNone, func() value {
+		return e.raiseError(fmt.Errorf("the offset or size is negative: %w", syscall.EINVAL))
+	})
+	e.abandonCall(offset.testAtLeast(offsetLimit+1), offsetLimitReason)
+	return offset.clampRange(0, offsetLimit)
 }
+
+const offsetLimitReason = "restart has an offset or a size that is no integer of at most 8 GiB"
 
 func (e *evaluator) callFsync(arguments []value) value {
 	handle := e.requireHandle(arguments[0], true)
@@ -127,7 +135,7 @@ func (e *evaluator) mergeOffsets(argument value) number {
 	cases := listCases(argument)
 	if slices.ContainsFunc(cases, func(current guarded) bool {
 		offset, isInteger := asNumber(current.value)
-		return !isInteger || offset.minimum < 0 || offset.maximum > fsview.MaximumReadLength
+		return !isInteger || offset.minimum < 0 || offset.maximum > offsetLimit
 	}) {
 		cases = listCases(e.forkOnValue(argument, func(selected value) value { return e.requireOffset(selected).toValue() }))
 	}

@@ -1,9 +1,10 @@
 package lazy
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -14,20 +15,35 @@ import (
 	"lakemoor.example/crashcut/sdk/fsview"
 )
 
-// The limits of POSIX file systems, in bytes.
-const nameLengthLimit, pathLengthLimit = 255, 4095
-
-// requirePath returns the clean form of a valid, absolute path, and abandons the flow for any other argument.
+// requirePath returns the clean form of a valid path, or an invalid one as it is. It abandons the flow for any other type.
 func (e *evaluator) requirePath(argument value) string {
-	name, _ := argument.(starlark.String)
-	isTooLong := func(component string) bool { return len(component) > nameLengthLimit }
-	if !path.IsAbs(string(name)) || len(name) > pathLengthLimit || strings.Contains(string(name), "\x00") ||
-		slices.ContainsFunc(strings.Split(string(name), "/"), isTooLong) {
+	name, isString := argument.(starlark.String)
+	if !isString {
 		e.abandonFlow()
+	}
+	if fsview.ValidatePath(string(name)) != nil {
+		return string(name)
 	}
 	e.admitPath(string(name), false)
 	return path.Clean(string(name))
 }
+
+// isInvalidPath reports whether err, a parentError of forkOnLink, is not about a missing directory.
+func isInvalidPath(err error) bool {
+	return errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
+// forkOnNodeOrAbsence is forkOnLink for a call that takes a missing directory for a missing name.
+func (e *evaluator) forkOnNodeOrAbsence(name string, body func(fsview.Node) value) value {
+	return e.forkOnLink(e.requirePath(starlark.String(name)), func(last link, err error) value {
+		if isInvalidPath(err) {
+			return e.raiseError(disk.WrapError("lookup", name, err))
+		}
+		return body(last.node)
+	})
+}
+
+const rootArgumentReason = "restart opens, creates, renames or removes the root"
 
 // link is a name in a directory, with the node that it has in the flow.
 type link struct {
@@ -43,14 +59,17 @@ func (l link) replaceNode(node fsview.Node) link {
 	return l
 }
 
-// forkOnLink calls body for each resolution of a clean path. parentError is set if its parent is not a directory.
+// forkOnLink calls body for each resolution of a result of requirePath. parentError is set if that is invalid, or its parent is not a directory.
 func (e *evaluator) forkOnLink(name string, body func(last link, parentError error) value) value {
+	if err := fsview.ValidatePath(name); err != nil {
+		return body(link{}, err)
+	}
 	if name == "/" {
 		return body(link{node: e.call.View.FileSystem.GetRoot()}, nil)
 	}
 	return e.forkOnLink(path.Dir(name), func(parent link, err error) value {
 		if err == nil {
-			err = parent.node.RequireKind(disk.Directory)
+			err = cmp.Or(parent.node.RequireKind(disk.Directory), fsview.ValidateName(path.Base(name)))
 		}
 		if err != nil {
 			return body(link{}, err)
@@ -63,19 +82,17 @@ func (e *evaluator) forkOnLink(name string, body func(last link, parentError err
 
 // forkOnRestartNode is forkOnNode while the overlay is changing, so that no query of a path can be cached.
 func (e *evaluator) forkOnRestartNode(name string, body func(fsview.Node) value) value {
-	return e.forkOnLink(e.requirePath(starlark.String(name)), func(last link, _ error) value { return e.forkOnVersion(last.node, body) })
+	return e.forkOnNodeOrAbsence(name, func(node fsview.Node) value { return e.forkOnVersion(node, body) })
 }
 
 func (e *evaluator) testRestartPath(name string) value {
-	return e.forkOnLink(e.requirePath(starlark.String(name)), func(last link, _ error) value {
-		return starlark.Bool(last.node.Kind != disk.Absent)
-	})
+	return e.forkOnNodeOrAbsence(name, func(node fsview.Node) value { return starlark.Bool(node.Kind != disk.Absent) })
 }
 
 // changeLink calls change for each resolution of a path other than the root, and raises the error of either.
 func (e *evaluator) changeLink(operation string, argument value, change func(last link) (value, error)) value {
 	name := e.requirePath(argument)
-	e.abandonWhere(newCondition(name == "/"))
+	e.abandonCall(newCondition(name == "/"), rootArgumentReason)
 	return e.forkOnLink(name, func(last link, err error) (result value) {
 		if err == nil {
 			result, err = change(last)
@@ -185,10 +202,13 @@ func (e *evaluator) callFsyncDirectory(arguments []value) value {
 
 func (e *evaluator) callRename(arguments []value) value {
 	oldPath, newPath := e.requirePath(arguments[0]), e.requirePath(arguments[1])
-	e.abandonWhere(newCondition(oldPath == "/" || newPath == "/"))
+	e.abandonCall(newCondition(oldPath == "/" || newPath == "/"), rootArgumentReason)
 	wrapError := func(err error) error { return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err} }
 	e.forkOnLink(oldPath, func(source link, sourceError error) value {
 		return e.forkOnLink(newPath, func(destination link, err error) value {
+			// The servers decide which of two errors comes first.
+			hasTwoErrors := isInvalidPath(sourceError) && err != nil || isInvalidPath(err) && sourceError == nil && source.node.Kind == disk.Absent
+			e.abandonCall(newCondition(hasTwoErrors), "restart renames with an invalid path and a second error")
 			switch {
 			case sourceError != nil:
 				err = sourceError

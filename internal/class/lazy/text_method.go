@@ -192,7 +192,7 @@ func (e *evaluator) callSubstringMethod(t *text, name, substring string) value {
 		if !strings.ContainsRune(substring, utf8.RuneError) { // That character also matches every invalid byte.
 			return e.enumerateCases(func() value { return e.stripCharacters(t, name, substring) })
 		}
-	case "split", "rsplit":
+	case "split", "rsplit": // Without a maxsplit, the stock rsplit also scans from the start.
 		return e.splitText(t, substring, false, 0)
 	case "count":
 		if fields, isList := e.splitText(t, substring, false, 0).(*list); isList {
@@ -264,17 +264,35 @@ func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, rem
 	}, finishList)
 }
 
-// splitText returns the fields between separators, each with the first keptLength bytes of the separator
-// after it. It returns nil if two occurrences may overlap.
-func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, keptLength int64) value {
-	firstByte, width, ends := separator[0], int64(len(separator)), e.findOccurrences(t, separator, false)
-	starts := []occurrence{{0, always}}
-	for index, end := range ends {
-		for earlier := index - 1; earlier >= 0 && starts[earlier+1].position > end.position; earlier-- {
-			if strings.HasSuffix(separator, separator[:starts[earlier+1].position-end.position]) {
-				return nil
+// findSeparators returns the occurrences of separator that a scan from the start of t takes: none overlaps an earlier one.
+func (e *evaluator) findSeparators(t *text, separator string) (taken []occurrence) {
+	width, all := len(separator), e.findOccurrences(t, separator, false)
+	taken = slices.Clone(all)
+	runLength := 0
+	for index, current := range all {
+		if runLength++; index == 0 || all[index-1] != (occurrence{current.position - 1, current.condition}) {
+			runLength = 1
+		}
+		if runLength > width { // In a run of one byte, such as a hole, the scan takes every width-th position.
+			taken[index].condition = taken[index-width].condition
+			continue
+		}
+		for earlier := index - 1; earlier >= 0 && all[earlier].position+int64(width) > current.position; earlier-- {
+			if strings.HasSuffix(separator, separator[:all[earlier].position+int64(width)-current.position]) {
+				e.chargeWork(conditionWork)
+				taken[index].condition = e.And(taken[index].condition, taken[earlier].condition.Not())
 			}
 		}
+	}
+	return slices.DeleteFunc(taken, func(current occurrence) bool { return current.condition == never })
+}
+
+// splitText returns the fields between separators, each with the first keptLength bytes of the separator
+// after it.
+func (e *evaluator) splitText(t *text, separator string, omitsEmptyLast bool, keptLength int64) value {
+	firstByte, width, ends := separator[0], int64(len(separator)), e.findSeparators(t, separator)
+	starts := []occurrence{{0, always}}
+	for index, end := range ends {
 		starts = append(starts, occurrence{end.position + width, end.condition})
 		ends[index].position += keptLength
 	}

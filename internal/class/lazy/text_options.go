@@ -8,6 +8,9 @@ import (
 	"go.starlark.net/starlark"
 )
 
+// boundedMethodNames are the methods of a string that take a start and an end after their first argument.
+var boundedMethodNames = []string{"count", "endswith", "find", "index", "rfind", "rindex", "startswith"}
+
 // callWithoutOptions reduces a call of a method with optional arguments to simpler calls. It returns nil for any other call.
 func (e *evaluator) callWithoutOptions(t *text, name string, arguments []value) value {
 	isSplit := name == "split" || name == "rsplit"
@@ -18,6 +21,10 @@ func (e *evaluator) callWithoutOptions(t *text, name string, arguments []value) 
 		return e.splitWithLimit(t, name, arguments[0], arguments[1])
 	case len(arguments) < 2 || len(arguments) > 3:
 		return nil
+	}
+	if index := 1 + slices.Index(arguments[1:], value(starlark.None)); index > 0 && slices.Contains(boundedMethodNames, name) {
+		bound := starlark.MakeInt((index - 1) * math.MaxInt32)
+		return e.callMethod(e.simplifyText(t), name, replaceOperand(arguments, index, bound), nil)
 	}
 	start, hasStart := asIndex(arguments[1])
 	end, hasEnd := asIndex(append(slices.Clip(arguments), starlark.MakeInt(math.MaxInt32))[2])
@@ -52,7 +59,7 @@ func (e *evaluator) splitWithLimit(t *text, name string, separator, maxsplit val
 	case substring != "" && count > splitCountLimit && !e.hasFewContents(t):
 		if fields, isList := e.splitText(t, string(substring), false, 0).(*list); isList {
 			starts := []occurrence{{0, always}}
-			for _, end := range e.findOccurrences(t, string(substring), false) {
+			for _, end := range e.findSeparators(t, string(substring)) {
 				starts = append(starts, occurrence{end.position + int64(len(substring)), end.condition})
 			}
 			return e.limitFields(t, fields.entries, starts, int(count), name == "rsplit")

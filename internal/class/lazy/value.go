@@ -58,6 +58,8 @@ type choice struct {
 	encoded *number
 	// growthCount is the number of successive merges that have added cases.
 	growthCount int
+	// derivation is nil, or serves findLinearForm.
+	derivation *derivation
 }
 
 // pendingMerge is the value of a local variable after a join. Most are never read, and so never merged.
@@ -181,6 +183,7 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 		return outer[0].value
 	}
 	if counter := e.mergeCounters(outer); counter != nil {
+		counter.(*number).source.derivation = &derivation{cases: outer}
 		return counter
 	}
 	if encoded := e.mergeEncoded(outer); encoded != nil {
@@ -190,6 +193,9 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	merged, isChoice := flat.(*choice)
 	if !isChoice {
 		return flat
+	}
+	if _, isInteger := merged.cases[0].value.(starlark.Int); isInteger {
+		merged.derivation = &derivation{cases: outer}
 	}
 	for _, current := range outer {
 		if inner, isChoice := current.value.(*choice); isChoice {

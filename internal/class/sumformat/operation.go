@@ -147,10 +147,16 @@ func shiftInteger(number integer, distance int) term {
 }
 
 func (d *derivation) addConstant(number integer, addend *big.Int) term {
-	width := max(len(number), addend.BitLen()+1) + 1
-	if width > widthLimit || !d.replaceWord(word{operand: number, addend: addend}, 1) {
+	sum := newSumBits(number, addend)
+	if len(sum) > widthLimit || !d.replaceWord(word{operand: number, addend: addend}, 1) {
 		return nil
 	}
+	return sum
+}
+
+// newSumBits returns the term of the word that is number plus addend.
+func newSumBits(number integer, addend *big.Int) integer {
+	width := max(len(number), addend.BitLen()+1) + 1
 	result := newVariableBits(width)
 	if _, isNatural := number.getMagnitude(); isNatural && addend.Sign() >= 0 {
 		result[width-1] = zeroBit
@@ -342,14 +348,12 @@ func (d *derivation) formatArgument(conversion string, argument term) term {
 		if digit, isOneDigit := selectSymbol(table, argument); isOneDigit {
 			return text{symbols: []symbol{digit}}
 		}
-		magnitude, isNatural := argument.getMagnitude()
-		if table == "" || !isNatural {
+		if table == "" {
 			return nil
 		}
-		limit := new(big.Int).Lsh(big.NewInt(1), uint(len(magnitude)))
-		digitCount := len(limit.Sub(limit, big.NewInt(1)).Text(len(table)))
-		if d.replaceWord(word{operand: argument, base: int64(len(table))}, digitCount) {
-			return newDigits(d.caseIndex+1, table)
+		numerals := listNumerals(d.word, argument, len(table))
+		if d.replaceWord(word{operand: argument, base: int64(len(table)), numerals: numerals}, len(numerals)) {
+			return d.word.numerals[d.caseIndex].buildText(table)
 		}
 	}
 	return nil

@@ -49,13 +49,15 @@ type sequence struct {
 }
 
 // word is the bits that terms refer to: the checksum if parent is nil, and otherwise a function of operand.
-// A numeral has one case for each number of digits, and any other word has one case.
+// A numeral has one case for each sign and number of digits, and any other word has one case.
 type word struct {
 	parent  *word
 	operand integer
 	// If base is not 0, the word is the digits of operand. Otherwise it is operand plus addend.
 	base   int64
 	addend *big.Int
+	// numerals has one element per case, if base is not 0.
+	numerals []numeral
 }
 
 // assignment gives values to the bits in mask. The other bits of values are 0.
@@ -90,13 +92,17 @@ func (w *word) invertBits(known assignment, caseIndex int) (result assignment, i
 	result, number := newAssignment(), new(big.Int)
 	if w.base == 0 {
 		result.assignBits(w.operand[:min(knownCount, len(w.operand))], number.Sub(known.values, w.addend))
-	} else if knownCount >= digitWidth*(caseIndex+1) {
-		for position := digitWidth * caseIndex; position >= 0; position -= digitWidth {
+	} else if current := w.numerals[caseIndex]; knownCount >= digitWidth*current.variableCount {
+		number.SetString("0"+current.leading, int(w.base))
+		for position := digitWidth * (current.variableCount - 1); position >= 0; position -= digitWidth {
 			var digit uint
 			for offset := range digitWidth {
 				digit |= known.values.Bit(position+offset) << offset
 			}
 			number.Add(number.Mul(number, big.NewInt(w.base)), big.NewInt(int64(digit)))
+		}
+		if current.isNegative {
+			number.Neg(number)
 		}
 		result.assignBits(w.operand, number)
 	}

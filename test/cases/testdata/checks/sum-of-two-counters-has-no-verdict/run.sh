@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The sum of two counters is `UNKNOWN` for a few dozen unsynced sectors
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
