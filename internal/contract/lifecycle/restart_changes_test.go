@@ -46,3 +46,23 @@ func TestPairsAreSkippedOnlyIfRestartChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFailureIsConfirmedAfterAFirstCrashWithAChunk(t *testing.T) {
+	t.Parallel()
+	graph, program := recordScript(t, `def setup(io):
+    io.create("/record")
+def run(io, rank):
+    io.create("/unused")
+    io.write(io.open("/record"), 0, "12345")
+    io.write(io.create("/other"), 0, "x")
+def restart(io):
+    if io.read_file("/record") == b"\x00" * 5:
+        io.write(io.open("/record"), 0, "replacement")
+def check(io):
+    if io.holds("/record", 0, "r") and io.size("/record") == 11:
+        io.expect("/record", 0, "replacement")
+`)
+	if findings, _, err := NewRunner(graph, program).SearchSecondCrashes(nil, 0); len(findings) == 0 || err != nil {
+		t.Errorf("got no finding and the error %v", err)
+	}
+}

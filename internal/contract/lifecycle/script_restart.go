@@ -236,6 +236,11 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 			isConfirmed[secondcrash.GetSource(&candidate.Failure)] = true
 		}
 	}
+	for _, candidate := range candidates {
+		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && s.err == nil {
+			isConfirmed[source] = s.searchOtherFirstCrashes(candidate, scenario)
+		}
+	}
 	if s.graph.Trace.Execution.HasContractVerdict() {
 		return
 	}
