@@ -179,12 +179,9 @@ func (e *Evaluator) rejectScriptError(ctx context.Context) error {
 	if !isTarget || e.graph.Trace.Execution.Index > 0 || e.graph.Trace.Workload.Main == "" {
 		return nil
 	}
-	uncrashed := finding.GetUncrashedState(e.graph)
-	if uncrashed == nil {
-		return nil
-	}
-	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: uncrashed})
-	if message := finding.DescribeScriptError(verdict.Failures); message != "" {
+	uncrashed, omitsRecovery := finding.GetUncrashedState(e.graph)
+	verdict, err := target.sendReplay(ctx, protocol.ReplayRequest{Set: uncrashed, OmitsRecovery: omitsRecovery})
+	if message := finding.DescribeScriptError(verdict.Failures); message != "" && verdict.HasOmittedRecovery == omitsRecovery {
 		return &protocol.TargetError{Message: message}
 	}
 	return err

@@ -46,6 +46,13 @@ func (r *Runner) Replay(request protocol.ReplayRequest) (result protocol.ReplayR
 	if len(request.ApplicationPairs) > 0 {
 		return protocol.ReplayResult{ApplicationVerdicts: r.replayApplication(request.ApplicationPairs)}, nil
 	}
+	if request.OmitsRecovery {
+		isOtherLayer := func(phase task.Phase) bool { return phase.Layer != task.Application }
+		program := task.Program{Oracle: slices.DeleteFunc(slices.Clone(r.program.Oracle), isOtherLayer)}
+		result, err = replayWitness(r.graph, r.builder, request, program, nil)
+		result.HasOmittedRecovery = true
+		return result, err
+	}
 	if request.Restart == nil {
 		return replayWitness(r.graph, r.builder, request, r.program, nil)
 	}

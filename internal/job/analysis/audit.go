@@ -114,15 +114,12 @@ func (u *classUnit) rejectScriptError(explanation *explain.Explanation) error {
 	if u.graph.Trace.Execution.Index > 0 || len(explanation.ListFindings()) == 0 {
 		return nil
 	}
-	uncrashed := finding.GetUncrashedState(u.graph)
-	if uncrashed == nil {
-		return nil
-	}
+	uncrashed, omitsRecovery := finding.GetUncrashedState(u.graph)
 	if fails, _ := explanation.PredictVerdict(uncrashed); !fails {
 		return nil
 	}
-	verdict, err := u.replayImage(protocol.ReplayRequest{Set: uncrashed})
-	if message := finding.DescribeScriptError(verdict.Failures); message != "" {
+	verdict, err := u.replayImage(protocol.ReplayRequest{Set: uncrashed, OmitsRecovery: omitsRecovery})
+	if message := finding.DescribeScriptError(verdict.Failures); message != "" && verdict.HasOmittedRecovery == omitsRecovery {
 		return &protocol.TargetError{Message: message}
 	}
 	return err

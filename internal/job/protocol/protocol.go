@@ -82,6 +82,8 @@ type ReplayRequest struct {
 	Restart *report.Restart
 	// ApplicationPairs, if not empty, are replayed instead of Set, in memory and without the file system's oracle.
 	ApplicationPairs []persistence.Set
+	// OmitsRecovery runs only the application's phases, as if the servers had not stopped.
+	OmitsRecovery bool `cbor:",omitempty"`
 	// References are those of report.Comparison.
 	References []report.Crash `cbor:",omitempty"`
 }
@@ -181,6 +183,8 @@ type ReplayResult struct {
 	Limits   []task.LimitError
 	// ApplicationVerdicts answers ReplayRequest.ApplicationPairs. It is empty if the file system's oracle is the only one.
 	ApplicationVerdicts []ApplicationVerdict
+	// HasOmittedRecovery answers ReplayRequest.OmitsRecovery, which an earlier target ignores.
+	HasOmittedRecovery bool `cbor:",omitempty"`
 	// DamagedFiles is the result of finding.SelectRequiredFiles for ReplayRequest.References.
 	DamagedFiles []string `cbor:",omitempty"`
 }

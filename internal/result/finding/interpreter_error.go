@@ -10,18 +10,16 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// GetUncrashedState returns the set in which every event has run and every micro-operation has persisted. It returns nil
-// if a disk that exposes stale data has an unsynced write: recovery may discard that, so no replay equals a run without a crash.
-func GetUncrashedState(g *persistence.Graph) persistence.Set {
-	all := g.NewSet()
+// GetUncrashedState returns the set in which every event has run and every micro-operation has persisted. omitsRecovery is set
+// if a disk that exposes stale data has an unsynced write: recovery may discard that, so only a replay without it equals a run without a crash.
+func GetUncrashedState(g *persistence.Graph) (all persistence.Set, omitsRecovery bool) {
+	all = g.NewSet()
 	for node := range persistence.Node(g.GetNodeCount()) {
 		isUnsyncedWrite := g.IsPersist(node) && g.Trace.Events[g.GetEvent(node)].Op == trace.Write && g.GetForcingEvent(node) == trace.None
-		if isUnsyncedWrite && persistence.ExposesStaleData(g.Trace.Servers[g.GetProcess(node)].Model) {
-			return nil
-		}
+		omitsRecovery = omitsRecovery || isUnsyncedWrite && persistence.ExposesStaleData(g.Trace.Servers[g.GetProcess(node)].Model)
 		all.Add(node)
 	}
-	return all
+	return all, omitsRecovery
 }
 
 // DescribeScriptError returns the error of a job whose first execution has failures in its uncrashed state, or ""
