@@ -52,7 +52,7 @@ func TestRankGroupsGiveTheWholeVerdictOrAreDependent(t *testing.T) {
 		{"io.exists(other)", "pass", false}, {`io.size("/%d/..%s" % (rank, other))`, "pass", false}, {`io.create("/shared")`, "pass", false},
 		{`io.truncate(io.open("/shared"), 1)`, "pass", false}, {`io.rename(own, "/moved")`, "pass", false},
 		{`io.attempt(io.rename, "/shared", own)`, "pass", false}, {`io.list_dir("/")`, "pass", false}, {`fail("stop")`, "pass", false},
-		{`io.attempt(io.unlink, "relative")`, "pass", false},
+		{`io.attempt(io.unlink, "/")`, "pass", false},
 		{"pass", "io.size(other)", false}, {"pass", `io.expect(other, 0, "new")`, false},
 		{"pass", `io.holds(other, 0, io.read_file("/shared"))`, false},
 		{"pass", `io.reached("saved/0")`, false}, {"pass", "io.for_each([other], check_path)", false},
