@@ -54,7 +54,8 @@ type Level struct {
 // Node is a scheduling decision with alternatives. Their tasks run in the order of Branches, because the sleep set of
 // each has the footprints of the earlier ones. See isContended for the exception.
 type Node struct {
-	Prefix Task
+	// Prefix is nil while there are no Branches. The encoding of a search would otherwise grow with the square of its depth.
+	Prefix *Task
 	// Blocks are the explored alternatives, and Branches the others. The first OpenCount of those have a task.
 	Blocks    []Block
 	Branches  []Branch
@@ -217,7 +218,9 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		if explored.Node != result.Task.Node {
 			s.Levels[result.Task.getLevel()].OpenCount--
 		}
-		s.openBranches(explored.Node)
+		if s.openBranches(explored.Node); len(node.Branches) == 0 {
+			node.Prefix = nil
+		}
 	}
 	for index, phase := range result.Phases {
 		for _, reversal := range phase.Reversals {
@@ -267,13 +270,15 @@ func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Rev
 	}
 	node := s.Nodes[key]
 	if node == nil {
-		prefix.PhaseKey = phaseKey
-		node = &Node{Prefix: prefix, Blocks: []Block{reversal.Executed}}
+		node = &Node{Blocks: []Block{reversal.Executed}}
 		s.Nodes[key] = node
 	}
 	if slices.ContainsFunc(node.Blocks, func(b Block) bool { return slices.Contains(reversal.Initials, b.Rank) }) ||
 		slices.ContainsFunc(node.Branches, func(b Branch) bool { return slices.Contains(reversal.Initials, b.Rank) }) {
 		return
+	}
+	if prefix.PhaseKey = phaseKey; node.Prefix == nil {
+		node.Prefix = new(prefix)
 	}
 	added := Branch{Phase: phase, Depth: reversal.Depth, Rank: reversal.Initials[0], IsUnfair: reversal.IsUnfair}
 	node.Branches = append(node.Branches, added)
@@ -283,7 +288,7 @@ func (s *Search) addReversal(prefix Task, phase int, phaseKey Hash, reversal Rev
 // openBranches adds the tasks of those alternatives of a node that need no further footprint.
 func (s *Search) openBranches(key Hash) {
 	for node := s.Nodes[key]; node.OpenCount < len(node.Branches) && (node.OpenCount == 0 || node.isContended()); node.OpenCount++ {
-		task, branch := node.Prefix, node.Branches[node.OpenCount]
+		task, branch := *node.Prefix, node.Branches[node.OpenCount]
 		branch.Siblings = slices.Clip(node.Blocks)
 		task.Node, task.Branches = key, append(slices.Clip(task.Branches), branch)
 		s.addTask(task)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct 10-line poll that appends to a list takes minutes
-# known-bug
 # Exits with 1 while the bug shows, 0 if the product is right, and 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
