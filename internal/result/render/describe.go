@@ -118,6 +118,9 @@ func (b Batch) DescribeLimits(jobReport report.Report) []Field {
 	if jobReport.Coverage.HasKind(report.OlderEngine) {
 		fields = append(fields, Field{"Note", "The job was submitted before an upgrade, and its engine misses failures. Submit it again."})
 	}
+	if jobReport.Status == report.Complete && len(jobReport.Findings) == 0 && len(jobReport.Contributions) > 0 {
+		fields = append(fields, Field{"Reason", "The search of schedules has found a failure that no recorded execution shows."})
+	}
 	for _, further := range jobReport.Contributions {
 		if _, missing := b.Risks.MatchFinding(report.Finding{Assumptions: further.Assumptions}); len(missing) > 0 {
 			fields = append(fields, Field{"Not accepted", strings.Join(missing, "\n")})

@@ -129,3 +129,14 @@ func TestEmptyListsAreNotNull(t *testing.T) {
 		}
 	}
 }
+
+func TestContributionWithoutAnyFindingDoesNotPass(t *testing.T) {
+	jobReport := Report{Status: Complete}
+	if verdict := jobReport.GetVerdict(); verdict != VerdictPassed {
+		t.Fatalf("the verdict without a contribution is %s, expected %s", verdict, VerdictPassed)
+	}
+	jobReport.Merge(Summary{ContractSummary: ContractSummary{Contributions: []Contribution{{FindingID: "0123456789ab"}}}})
+	if verdict := jobReport.GetVerdict(); verdict != VerdictUnknown {
+		t.Errorf("the verdict is %s, expected %s", verdict, VerdictUnknown)
+	}
+}

@@ -43,9 +43,11 @@ func (r *Report) GetVerdict() Verdict {
 	return VerdictPassed
 }
 
-// IsFullyEvaluated reports whether the job is complete, and each of its states and scenarios has a verdict.
+// IsFullyEvaluated reports whether the job is complete, and each of its states and scenarios has a verdict. A
+// contribution without any finding is a failure of the search that the execution retained for it lacks.
 func (r *Report) IsFullyEvaluated() bool {
-	return r.Status == Complete && r.States.Unexplorable.IsZero() && !r.Coverage.HasKind(UnsearchedSchedules) &&
+	return r.Status == Complete && (len(r.Findings) > 0 || len(r.Contributions) == 0) &&
+		r.States.Unexplorable.IsZero() && !r.Coverage.HasKind(UnsearchedSchedules) &&
 		!r.Coverage.HasKind(SkippedScenarios) && !r.Coverage.HasKind(UncountedExecutions) && !r.Coverage.HasKind(OlderEngine)
 }
 

@@ -1,4 +1,3 @@
 #!/bin/bash
 # Bug: Schedules merge at a barrier although a file has different layouts in them
-# known-bug
 source "$(dirname "$0")/../compare_with_control.sh"
