@@ -31,6 +31,7 @@ func TestOversizedResultIsUnexplorableWithItsLine(t *testing.T) {
 		`set(items).difference(range(1 << 30))`:               "the range in a call",
 		`set(items).intersection(range(1 << 30))`:             "the range in a call",
 		`set(items).issubset(range(1 << 30))`:                 "the range in a call",
+		`("%(a)s" * 16384) % {"a": "x" * 65536}`:              "a result of join",
 		`max(*range(1 << 30))`:                                "the range in a call",
 		`set(items).union(range(1 << 30))`:                    "the range in a call",
 	} {

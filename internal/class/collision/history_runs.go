@@ -126,7 +126,7 @@ func (s *historyScan) addRun(start, end int, endsWithChange bool) {
 		}
 	}
 	key := [3]int{run.sectors[0], end, hash}
-	if s.isAdded[key] || !(endsWithChange && len(run.sectors) <= distanceLimit) && !s.isRecord(run, start) {
+	if s.isAdded[key] || (!endsWithChange || len(run.sectors) > distanceLimit) && !s.isRecord(run, start) {
 		return
 	}
 	if s.isAdded == nil {

@@ -99,7 +99,8 @@ func (e *evaluator) mergeLinearForms(cases []guarded) *linearForm {
 		for other, stepCount := form.last, 0; other != merged.last; stepCount++ {
 			if stepCount > branchTermLimit {
 				return nil
-			} else if other.getDepth() > merged.last.getDepth() {
+			}
+			if other.getDepth() > merged.last.getDepth() {
 				other = other.earlier
 			} else {
 				merged.last = merged.last.earlier

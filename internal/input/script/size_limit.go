@@ -2,6 +2,7 @@ package script
 
 import (
 	"slices"
+	"strings"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -34,7 +35,7 @@ func FindSizeLimit(operator syntax.Token, left, right starlark.Value) string {
 	}
 	switch left.(type) {
 	case starlark.String, starlark.Bytes:
-		if operator == syntax.PERCENT && ExceedsFormatLimit(right) {
+		if operator == syntax.PERCENT && (ExceedsFormatLimit(right) || estimateKeyedFields(left, right) >= textLengthLimit) {
 			return textLimitReason
 		}
 		if operator == syntax.PLUS && left.Type() == right.Type() &&
@@ -111,7 +112,7 @@ var (
 		return iterable, nil
 	})
 	limitWrappers = []*starlark.Builtin{
-		rightOperandWrapper, addendWrapper, receiverWrapper, iterableWrapper, stringReceiverWrapper, formatOperandWrapper,
+		rightOperandWrapper, addendWrapper, receiverWrapper, iterableWrapper, stringReceiverWrapper, formatOperandWrapper, templateWrapper,
 	}
 )
 
@@ -123,6 +124,9 @@ func addLimitWrappers(node syntax.Node, wrapperNames map[*syntax.Expr]string) {
 			wrapperNames[&node.Y] = rightOperandWrapper.Name()
 		} else if node.Op == syntax.PERCENT && !isIntegerLiteral(node.Y) {
 			wrapperNames[&node.Y] = formatOperandWrapper.Name()
+			if literal, isLiteral := node.X.(*syntax.Literal); !isLiteral || strings.Contains(literal.Raw, "(") {
+				wrapperNames[&node.X] = templateWrapper.Name()
+			}
 		}
 	case *syntax.AssignStmt:
 		switch {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 )
 
 // The limits of size_limit.go, for the operations that build a string from many parts.
@@ -112,6 +113,36 @@ func estimateNamedFields(template string, arguments starlark.Tuple) (length int)
 	return length
 }
 
+// estimateKeyedFields is estimateNamedFields for the fields "%(key)s" of template, if operand is a dict.
+func estimateKeyedFields(template, operand starlark.Value) (length int) {
+	text, _ := template.(starlark.String)
+	dict, isDict := operand.(*starlark.Dict)
+	if !isDict {
+		return 0
+	}
+	for field := range strings.SplitSeq(string(text), "%(") {
+		key, _, isField := strings.Cut(field, ")")
+		if value, exists, _ := dict.Get(starlark.String(key)); isField && exists && length < textLengthLimit {
+			length += estimateTextLength(value, textLengthLimit, nil, false)
+		}
+	}
+	return length
+}
+
+// limitedTemplate is a left operand of % that has fields with keys. It serves no other operation.
+type limitedTemplate struct {
+	starlark.Value
+	thread *starlark.Thread
+}
+
+// Binary implements starlark.HasBinary.
+func (t limitedTemplate) Binary(operator syntax.Token, operand starlark.Value, _ starlark.Side) (starlark.Value, error) {
+	if reason := FindSizeLimit(operator, t.Value, operand); reason != "" {
+		return nil, newLimit(t.thread, reason)
+	}
+	return starlark.Binary(operator, t.Value, operand)
+}
+
 // limitedString is the receiver of one of textMethodNames. It serves no other operation.
 type limitedString struct{ starlark.HasAttrs }
 
@@ -136,6 +167,12 @@ var (
 			return limitedString{text}, nil
 		}
 		return receiver, nil
+	})
+	templateWrapper = newLimitWrapper("<template>", func(thread *starlark.Thread, template starlark.Value) (starlark.Value, error) {
+		if text, isString := template.(starlark.String); isString && strings.Contains(string(text), "%(") {
+			return limitedTemplate{text, thread}, nil
+		}
+		return template, nil
 	})
 	formatOperandWrapper = newLimitWrapper("<format operand>", func(thread *starlark.Thread, operand starlark.Value) (starlark.Value, error) {
 		if ExceedsFormatLimit(operand) {
