@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
@@ -54,42 +55,67 @@ func (e steppedExecution) listAttempts(rank *tracedRank, ended *timeout) (attemp
 	return attempts
 }
 
-// findCausingTimeout returns the timeout of rank that is the last race before its error, or nil. No other rank changes
-// what rank has observed since, except by a change that the attempts await. A refused call must also precede any change.
+// findCausingTimeout returns the timeout of rank that is the last race before its error, or nil. A refused call must precede
+// any change of the rank.
 func (e steppedExecution) findCausingTimeout(rank *tracedRank) *timeout {
 	isRefusedCall, isExplicit := rank.classifyError()
 	end := len(rank.observations)
-	if isRefusedCall {
+	if isRefusedCall && end > 0 && e.maySucceedLater(rank, rank.observations[end-1]) {
 		end--
 	} else if !isExplicit {
 		return nil
 	}
 	for index := len(rank.timeouts) - 1; index >= 0; index-- {
 		candidate := &rank.timeouts[index]
-		if isRefusedCall && candidate.changeCount != rank.observations[end].changeCount {
-			continue
-		}
-		var awaited []int
-		for _, read := range slices.Concat(e.listAttempts(rank, candidate)...) {
-			awaited = append(awaited, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
-		}
-		phase, hasOtherCause := e.steps[rank.observations[candidate.end-1].steps[0]].Phase, false
-		for later := candidate.checkedStart; later < end && !hasOtherCause; later++ {
-			if _, isAttempt := slices.BinarySearch(candidate.attempts, later); isAttempt {
-				continue
-			}
-			var changes []int
-			for _, read := range e.listReads(rank.observations[later]) {
-				changes, hasOtherCause = append(changes, e.listConflicts(read)...), hasOtherCause || e.steps[read].Phase > phase
-			}
-			isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
-			hasOtherCause = hasOtherCause || len(changes) > 0 && !slices.ContainsFunc(changes, isAwaited)
-		}
-		if !hasOtherCause {
+		if (!isRefusedCall || candidate.changeCount == rank.observations[end].changeCount) && !e.hasOtherCause(rank, candidate, end) {
 			return candidate
 		}
 	}
 	return nil
+}
+
+// maySucceedLater reports whether another rank changes what refused has read, or may have ended before it could.
+func (e steppedExecution) maySucceedLater(rank *tracedRank, refused observation) bool {
+	return slices.ContainsFunc(e.listReads(refused), func(read int) bool {
+		return slices.ContainsFunc(e.listConflicts(read), func(change int) bool { return change > read })
+	}) || slices.ContainsFunc(e.ranks, func(other *tracedRank) bool {
+		return other != rank && (!other.hasReturned || other.result != nil || len(other.timeouts) > 0)
+	})
+}
+
+// hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for.
+// Of those before the loop, only the inputs of the error count. Other waits have their own timeouts.
+func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
+	var awaited []int
+	for _, read := range slices.Concat(e.listAttempts(rank, candidate)...) {
+		awaited = append(awaited, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
+	}
+	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
+	var inputs []Site
+	if located, isLocated := errors.AsType[errorWithSite](rank.result); isLocated {
+		site := located.GetSiteWithCallers()
+		inputs = rank.failureInputs[Site{File: site.File, Line: site.Line}]
+	}
+	isInput := func(frame Site) bool { return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line}) }
+	phase := e.steps[rank.observations[candidate.end-1].steps[0]].Phase
+	for index, observed := range rank.observations[:end] {
+		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
+		isEarlier := index < candidate.start
+		if isAttempt || !isEarlier && index < candidate.checkedStart ||
+			isEarlier && (inputs == nil || !slices.ContainsFunc(observed.site.ListFrames(), isInput)) {
+			continue
+		}
+		var changes []int
+		for _, read := range e.listReads(observed) {
+			if changes = append(changes, e.listConflicts(read)...); e.steps[read].Phase > phase {
+				return true
+			}
+		}
+		if len(changes) > 0 && !observed.isPolled && !slices.ContainsFunc(changes, isAwaited) {
+			return true
+		}
+	}
+	return false
 }
 
 // listEndSteps returns, for each rank that fails by a timeout, the first step of that loop, and otherwise len(e.steps).

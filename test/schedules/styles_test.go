@@ -152,6 +152,15 @@ func TestSearchHasTheCrashesAndErrorsOfAllInterleavings(t *testing.T) {
 			s.recorder = job.NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(s.servers) })
 			s.compareSearch(expected, false)
 			s.compareSearch(expected, true)
+			if !strings.Contains(generated.source, `fail("timeout")`) || len(expected.errors) > 0 || expected.hasStuckWait {
+				return
+			}
+			// The executions outside the search must leave the timeouts to it.
+			for _, recorded := range recordScript(t, generated.source, workload.Options{NewSelector: newSelector, Seed: seed}) {
+				if messages := listRankErrors(recorded); messages != nil {
+					t.Fatalf("execution %d has the errors %q, expected none of\n%s", recorded.Execution.Index, messages, generated.source)
+				}
+			}
 		})
 	}
 }

@@ -81,7 +81,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		if start < requests[0] || blocks[later].rank == rank || !p.steps[last].isErased && int(p.steps[start].clock[rank]) > last+1 {
 			continue
 		}
-		var conflicting, synced []int
+		var movable []int
 		lastObserved := none
 		for position, request := range requests {
 			isSync := func(step transition) bool { return slices.Contains(p.steps[request].ChangedObjects, step.SyncedObject) }
@@ -90,28 +90,29 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			case slices.ContainsFunc(successors[position], func(earlier int) bool { return blocks.happensBefore(earlier, later) }):
 				lastObserved = position
 			case hasConflict(p.steps[request].Accesses, blocks[later].Accesses):
-				lastObserved, conflicting = position, append(conflicting, position)
+				lastObserved, movable = position, append(movable, position)
 				successors[position] = append(successors[position], later)
-			case slices.ContainsFunc(p.steps[start:end], isSync):
-				synced = append(synced, position)
+			case slices.ContainsFunc(p.steps[start:end], isSync): // It makes only those writes durable that have arrived.
+				movable = append(movable, position)
 			}
 		}
-		for _, position := range conflicting {
+		// The rest of its block stays before the preemption, which the search can move only backwards.
+		count := lastObserved + 1
+		for count > 0 && count < len(requests) && p.steps[requests[count]].node == p.steps[requests[lastObserved]].node {
+			count++
+		}
+		for _, position := range movable {
 			if position < lastObserved {
-				reorderings = append(reorderings, p.delayRequests(requests[:lastObserved+1], []int{position}))
+				reorderings = append(reorderings, p.delayRequest(requests[:count], position))
 			}
-		}
-		// A sync conflicts with no write, but makes only those durable that have arrived.
-		if synced = slices.DeleteFunc(synced, func(position int) bool { return position > lastObserved }); len(synced) > 0 {
-			reorderings = append(reorderings, p.delayRequests(requests[:lastObserved+1], synced))
 		}
 	}
 	return reorderings
 }
 
-// delayRequests returns an order that begins with the steps in requests, apart from those at delayedPositions. It ascends
+// delayRequest returns an order that begins with the steps in requests, apart from that at delayedPosition. It ascends
 // wherever no other rank has run in between, so that n requests with one preemption have 2^n orders and not n!.
-func (p *phase) delayRequests(requests, delayedPositions []int) Reordering {
+func (p *phase) delayRequest(requests []int, delayedPosition int) Reordering {
 	last := &p.steps[requests[len(requests)-1]]
 	reordered, runStart := *last.exchange, 0
 	reordered.Indexes = nil
@@ -119,7 +120,7 @@ func (p *phase) delayRequests(requests, delayedPositions []int) Reordering {
 		if position > 0 && request != requests[position-1]+1 {
 			runStart = len(reordered.Indexes)
 		}
-		if !slices.Contains(delayedPositions, position) {
+		if position != delayedPosition {
 			reordered.Indexes = append(reordered.Indexes, p.steps[request].RequestNumber-1)
 			slices.Sort(reordered.Indexes[runStart:])
 		}

@@ -1,0 +1,12 @@
+ranks = 2
+def run(io, rank):
+    if rank == 0:
+        is_ready = io.exists("/b")
+        for _ in range(5):
+            if is_ready:
+                break
+            is_ready = io.exists("/b")
+        is_ready or fail("timeout")
+    else:
+        io.create("/a")
+        io.create("/b")
