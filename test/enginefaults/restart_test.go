@@ -56,7 +56,7 @@ var restartFaults = []struct {
 	{"restart-hole", `io.truncate(file, 2); io.truncate(file, 4)`, `io.holds("/file", 2, "\x00")`,
 		insertBefore(lazyPackage+"text_splice.go", "clearTail", "return cleared", "cleared = content")},
 	{"restart-read", `io.write(file, 0, io.read(file, 3, 1))`, `io.holds("/file", 0, "d")`,
-		replaceText(lazyPackage+"restart_files.go", "callRead", "offset.minimum,", "0*offset.minimum,")},
+		replaceText(lazyPackage+"restart_files.go", "callRead", "min(offset,", "min(0*offset,")},
 	{"restart-attempt", `io.attempt(io.open, "/none") and io.unlink("/file")`, `not io.exists("/file")`,
 		replaceText(lazyPackage+"restart.go", "raiseError", "handled.Error()))", "handled.Error()[:0]))")},
 	{"restart-fsync", `io.unlink("/file"); io.attempt(io.fsync, file) and io.mkdir("/new")`, `io.exists("/new")`,
