@@ -1,6 +1,7 @@
 #!/bin/sh
 # Bug: The message of a failed check is stored in the ledger at any length
 # requires: python3
+# exclusive
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 WORK_DIRECTORY=$(mktemp -d) || exit 2
