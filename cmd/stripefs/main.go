@@ -32,7 +32,9 @@ func newDefinition() target.Definition {
 		GetGuarantees: stripefs.DeclareGuarantees,
 		DiskFormat:    stripefs.DiskFormat, Contracts: oracle.ListContracts(),
 		BuildProgram: oracle.BuildIndexedProgram, BuildClientPhases: oracle.BuildClientPhases,
-		FileAccess: &target.FileAccess{RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem},
+		FileAccess: &target.FileAccess{
+			RecordHistory: workload.RecordHistory, OpenFileSystem: oracle.OpenFileSystem, Placement: stripefs.GetPlacement(),
+		},
 	}
 	definition.RecordWorkload = workload.Options{NewSelector: definition.NewSelector}.RecordSource
 	return definition

@@ -68,23 +68,14 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, environment 
 	if err := validateEnvironment(programPath, command.Env); err != nil {
 		return err
 	}
-	var hiddenPath string
-	visitPath := func(path string) {
-		_, privateErr := os.Stat(filepath.Join(launcher.ScratchDirectory, path))
-		isHidden := !filepath.IsAbs(path) && privateErr != nil
-		if filepath.IsAbs(path) { // The Go runtime and its standard library read the machine's settings.
-			isHidden = launcher.HidesPath(path) && !sandbox.IsWithin(path, "/sys") && !sandbox.IsWithin(path, "/etc")
-		}
-		if info, err := os.Stat(path); isHidden && err == nil && info.Mode().IsRegular() {
-			hiddenPath = path
-		}
-	}
+	lookups := hiddenLookups{launcher: launcher}
 	for _, argument := range initialArguments { // Only the restart may use it.
 		if path := argument[strings.Index(argument, "=")+1:]; filepath.IsAbs(path) {
-			visitPath(path)
+			lookups.visitArgument(path)
 		}
 	}
-	switch err := sandbox.WatchLookups(command.Run, visitPath); {
+	err := sandbox.WatchLookups(command.Run, lookups.visitPath)
+	switch hiddenPath := lookups.findHiddenPath(); {
 	case hiddenPath != "":
 		const format = "the program uses the local file %s, which its sandbox hides; " +
 			"use the absolute path, and pass it as --sandbox-read to record and to check"
@@ -97,6 +88,51 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, environment 
 		return fmt.Errorf(format, err)
 	}
 	return nil
+}
+
+// hiddenLookups collects the files and directories of the user that a rank has looked for in vain.
+type hiddenLookups struct {
+	launcher sandbox.Launcher
+	filePath string
+	// directories holds the user's path, and the one in the scratch directory at which the rank may yet create its own.
+	directories [][2]string
+}
+
+// visitArgument ignores a directory, which is as likely to be a path on the file system under test.
+func (h *hiddenLookups) visitArgument(path string) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		h.visitPath(path)
+	}
+}
+
+func (h *hiddenLookups) visitPath(path string) {
+	userPath, privatePath := path, ""
+	switch scratchDirectory := h.launcher.ScratchDirectory; {
+	case !filepath.IsAbs(path):
+		privatePath = filepath.Join(scratchDirectory, path)
+	case sandbox.IsWithin(path, scratchDirectory) && os.Getenv("HOME") != "": // It is the rank's HOME.
+		userPath, privatePath = filepath.Join(os.Getenv("HOME"), strings.TrimPrefix(path, scratchDirectory)), path
+	case !h.launcher.HidesPath(path) || sandbox.IsWithin(path, "/sys") || sandbox.IsWithin(path, "/etc"):
+		return // The Go runtime and its standard library read the machine's settings.
+	}
+	if _, err := os.Stat(privatePath); err == nil {
+		return
+	}
+	if info, err := os.Stat(userPath); err == nil && info.Mode().IsRegular() {
+		h.filePath = userPath
+	} else if err == nil && info.IsDir() {
+		h.directories = append(h.directories, [2]string{userPath, privatePath})
+	}
+}
+
+// findHiddenPath returns such a path after the rank has ended, or "".
+func (h *hiddenLookups) findHiddenPath() string {
+	for _, paths := range h.directories {
+		if _, err := os.Stat(paths[1]); err != nil && h.filePath == "" {
+			return paths[0]
+		}
+	}
+	return h.filePath
 }
 
 // validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program

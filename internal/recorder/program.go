@@ -93,6 +93,13 @@ func applyRankRequest(rank Rank, message []byte, parts *[][]byte) ([]byte, error
 		err = errors.New("the program was built with an earlier version of crashcut; build it again")
 	case remote.DeclareArgumentsMethod:
 		err = setArguments(rank, request.Value)
+	case remote.GetDirectoryPlacementMethod, remote.GetFilePlacementMethod:
+		if traced, isTraced := rank.(*tracedRank); isTraced {
+			if server, isPlaced := traced.GetPlacement(request.Name, request.Method == remote.GetFilePlacementMethod); isPlaced {
+				values = make([][]byte, 1)
+				values[0], err = wire.Encode(server)
+			}
+		}
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}

@@ -42,7 +42,13 @@ func (s *executionSet) describeCoverage(untriedPlacementCount int) (entries []tr
 	if s.profile.hasPeriodicTask {
 		addEntry("periodic_tasks", s.describeIdlePeriod(), 0)
 	}
-	if s.selector == nil && s.job.RankCount > 1 {
+	// The oracle of a selector lacks the check of a program that is its own target.
+	first := s.executions[0]
+	isSearched, hasUntriedPlacement := s.selector != nil && first.System.ProgramPath == "", untriedPlacementCount > 0
+	if s.selector != nil && !isSearched {
+		hasUntriedPlacement = len(s.executions) <= len(listAssignments(s.job.Placement, first))
+	}
+	if !isSearched && (s.job.RankCount > 1 || hasUntriedPlacement) {
 		addEntry(trace.ScheduleBound, trace.TestedSchedules, 0)
 	}
 	if untriedPlacementCount > 0 {

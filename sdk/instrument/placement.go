@@ -31,8 +31,11 @@ func GetFilePlacement(rank Rank, path string) (server int, isPlaced bool) {
 }
 
 func getAssignedServer(rank Rank, path string, isFile bool) (server int, isPlaced bool) {
-	if recorded, isRecorded := rank.(RecordedRank); isRecorded {
-		return recorded.GetPlacement(path, isFile)
+	type placingRank interface {
+		GetPlacement(path string, isFile bool) (int, bool)
+	}
+	if placing, canPlace := rank.(placingRank); canPlace { // A RecordedRank, or the rank of a program.
+		return placing.GetPlacement(path, isFile)
 	}
 	return 0, false
 }

@@ -11,7 +11,9 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/fsview"
+	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -22,6 +24,8 @@ type FileAccess struct {
 	RecordHistory func(ctx context.Context, history *trace.History, template trace.Server) (*trace.Trace, error)
 	// OpenFileSystem returns a program that recovers and starts the file system without judging it, and its client.
 	OpenFileSystem func(recorded trace.Indexed) (task.Program, fsview.FileSystem, error)
+	// Placement is optional. It makes RecordHistory repeat the first history with directories on other servers.
+	Placement instrument.Placement
 }
 
 var errNoFileAccess = errors.New("the target cannot run traced programs: its definition has no FileAccess")
@@ -40,21 +44,39 @@ func (s *service) RecordHistory(request protocol.HistoryRequest) error {
 	}
 	var executions []*trace.Trace
 	for _, history := range request.Histories {
-		recorded, err := s.definition.FileAccess.RecordHistory(context.Background(), history, request.Disk)
+		record := func(ctx context.Context) (*trace.Trace, error) { return s.recordHistory(ctx, history, request) }
+		recorded, err := record(context.Background())
 		if err != nil {
 			return err
 		}
-		marks := slices.DeleteFunc(history.Calls, func(call trace.HistoryCall) bool { return call.Name != "mark" })
-		for index := range recorded.Events {
-			if event := &recorded.Events[index]; event.Op == trace.Mark {
-				event.Data, marks = marks[0].Data, marks[1:]
+		recorded.Execution.Description, recorded.Execution.Coverage = history.Description, history.Coverage
+		if executions = append(executions, recorded); len(executions) == 1 {
+			placed, err := recorder.RecordPlacements(context.Background(), s.definition.FileAccess.Placement, recorded, record)
+			if err != nil {
+				return err
 			}
+			executions = append(executions, placed...)
 		}
-		recorded.Checker, recorded.Workload = request.Checker, request.Script
-		recorded.Execution = trace.Execution{Index: len(executions), Description: history.Description, Coverage: history.Coverage}
-		executions = append(executions, recorded)
+	}
+	for index, recorded := range executions {
+		recorded.Execution.Index = index
 	}
 	return s.definition.WriteTrace(request.OutputPath, executions...)
+}
+
+func (s *service) recordHistory(ctx context.Context, history *trace.History, request protocol.HistoryRequest) (*trace.Trace, error) {
+	recorded, err := s.definition.FileAccess.RecordHistory(ctx, history, request.Disk)
+	if err != nil {
+		return nil, err
+	}
+	marks := slices.DeleteFunc(slices.Clone(history.Calls), func(call trace.HistoryCall) bool { return call.Name != "mark" })
+	for index := range recorded.Events {
+		if event := &recorded.Events[index]; event.Op == trace.Mark {
+			event.Data, marks = marks[0].Data, marks[1:]
+		}
+	}
+	recorded.Checker, recorded.Workload, recorded.Execution = request.Checker, request.Script, trace.Execution{}
+	return recorded, nil
 }
 
 func (s *service) openFileSystem() (err error) {

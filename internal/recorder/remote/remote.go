@@ -41,6 +41,9 @@ const (
 	PartMethod
 	LastPartMethod
 	DeclareArgumentsMethod
+	// GetDirectoryPlacementMethod and GetFilePlacementMethod return the server of the path in Name, or no value.
+	GetDirectoryPlacementMethod
+	GetFilePlacementMethod
 )
 
 // requestPartSize is the size of the parts of a request that exceeds wire.MaximumMessageSize.
@@ -157,6 +160,17 @@ func (r *Rank) EndCall(details trace.Call, isSuccessful bool) {
 // Mark implements instrument.Rank.
 func (r *Rank) Mark(label string) {
 	r.forwardRequest(Request{Method: MarkMethod, Name: label})
+}
+
+// GetPlacement is the method of instrument.RecordedRank.
+func (r *Rank) GetPlacement(path string, isFile bool) (server int, isPlaced bool) {
+	request := Request{Method: GetDirectoryPlacementMethod, Name: path}
+	if isFile {
+		request.Method = GetFilePlacementMethod
+	}
+	values := r.forwardRequest(request)
+	isPlaced = len(values) == 1 && wire.Decode(values[0], &server) == nil
+	return server, isPlaced
 }
 
 // DeclareTarget names the program at path, with its disk format and encoded arguments, as the target of the trace.
