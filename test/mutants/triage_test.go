@@ -121,7 +121,7 @@ func TestAcceptanceCoversNoOtherBugAtOneDiskCall(t *testing.T) {
 	}
 }
 
-func TestCauseIsKnownUnderAnotherDirectoryName(t *testing.T) {
+func TestCauseUnderAnotherDirectoryNameIsNew(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
 	baseline := runCheck(t, exitFailed, getTriagePath("clock_monday"))[0]
@@ -129,12 +129,16 @@ func TestCauseIsKnownUnderAnotherDirectoryName(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var current struct{ Changes map[string]string }
+	var current struct {
+		Changes  map[string]string
+		Findings []report.Finding
+	}
 	output := runCrashcut(t, exitFailed, "check", "--json", getTriagePath("clock_tuesday"), "--baseline", writeTemporaryFile(t, string(encoded)))
 	if err := json.Unmarshal([]byte(output), &current); err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(slices.Collect(maps.Values(current.Changes)), []string{"known"}) || current.Changes[baseline.Findings[0].ID] != "" {
-		t.Errorf("changes %v, expected one known finding with another ID than %s", current.Changes, baseline.Findings[0].ID)
+	if !slices.Equal(slices.Collect(maps.Values(current.Changes)), []string{"new"}) || current.Changes[baseline.Findings[0].ID] != "" ||
+		current.Findings[0].CauseID != baseline.Findings[0].CauseID {
+		t.Errorf("changes %v, expected one new finding with the cause of %s and another ID", current.Changes, baseline.Findings[0].ID)
 	}
 }

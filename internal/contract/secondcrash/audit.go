@@ -9,7 +9,7 @@ import (
 )
 
 // ErrAudit means that the evaluation of pairs contradicts that of the first crashes.
-var ErrAudit = errors.New("audit failed")
+var ErrAudit = errors.New("audit failed: a first crash passes")
 
 // minimumAuditWork is the work that auditRejectedCrashes may take beyond that of the pairs.
 const minimumAuditWork = explore.DefaultWorkBudget
@@ -31,7 +31,7 @@ func (e *Evaluation) auditRejectedCrashes(rejected []explore.Leaf) error {
 	pair, answer := e.solvePassing(e.Table.And(unexplained, e.uniteLeaves(result.Leaves).Not()), e.solverBudget)
 	for _, leaf := range rejected {
 		if answer == guard.Satisfiable && e.Table.Evaluate(leaf.Guard, pair) {
-			return fmt.Errorf("%w: a first crash passes, but the evaluation of its pairs fails without a second crash, "+
+			return fmt.Errorf("%w, but the evaluation of its pairs fails without a second crash, "+
 				"which is a defect of crashcut: %s", ErrAudit, leaf.Failure.Message)
 		}
 	}
