@@ -12,6 +12,14 @@ import (
 
 // This file tells the recorder about retries by recursion. See clock.go for the terms.
 
+// recursionSite describes a function that calls itself.
+type recursionSite struct {
+	// parameters are those that are no clocks.
+	parameters liveSet
+	// isRepetition is whether only its clocks decide when those calls end.
+	isRepetition bool
+}
+
 // addRecursion finds the clocks and the limit tests of function, if that calls itself.
 func (s *instrumentedScript) addRecursion(function *syntax.DefStmt, text sourceText) {
 	var calls []*syntax.CallExpr
@@ -45,7 +53,7 @@ func (s *instrumentedScript) addRecursion(function *syntax.DefStmt, text sourceT
 	for name := range clocks.names {
 		delete(parameters, name)
 	}
-	s.recursionStates[convertPosition(function.Def)] = parameters
+	s.recursions[convertPosition(function.Def)] = &recursionSite{parameters, !clocks.hasOtherExit(function)}
 	tests, otherUseCount := clocks.listRecursionTests(function, calls), 0
 	for name := range clocks.names {
 		otherUseCount += countMentions(function, name) - 1 // That is the parameter.
@@ -61,6 +69,29 @@ func (s *instrumentedScript) addRecursion(function *syntax.DefStmt, text sourceT
 		hook := &syntax.Ident{NamePos: position, Name: recursionLimitHook.Name()}
 		*test.condition = newCall(position, hook, newIntegerLiteral(position, otherUseCount), test.newResultLiteral(), *test.condition)
 	}
+}
+
+// hasOtherExit reports whether a condition of function that is no limit test can decide that it does not call itself.
+func (c clockSet) hasOtherExit(function *syntax.DefStmt) bool {
+	isCall := func(node syntax.Node) bool { return getCalleeName(node) == function.Name.Name }
+	return containsNode(function, func(node syntax.Node) bool {
+		var condition syntax.Expr
+		switch node := node.(type) {
+		case *syntax.IfStmt:
+			if containsNode(node, isCall) || hasJump([]syntax.Stmt{node}, syntax.BREAK) {
+				condition = node.Cond
+			}
+		case *syntax.CondExpr:
+			if containsNode(node, isCall) {
+				condition = node.Cond
+			}
+		case *syntax.BinaryExpr:
+			if (node.Op == syntax.AND || node.Op == syntax.OR) && containsNode(node.Y, isCall) {
+				condition = node.X
+			}
+		}
+		return condition != nil && (!isArithmetic(condition) || c.usesOtherVariable(condition))
+	})
 }
 
 func isVariableNode(node syntax.Node, name string) bool {
@@ -138,6 +169,7 @@ func (t *loopTracker) declareRecursion() {
 	var storage [maximumFrameCount]syntax.Position
 	functions, depth := storage[:0], t.thread.CallStackDepth()
 	var stateHash uint64
+	var innermost *recursionSite
 	for index := range min(depth, maximumFrameCount) {
 		frame := t.thread.DebugFrame(index)
 		function, isFunction := frame.Callable().(*starlark.Function)
@@ -145,10 +177,10 @@ func (t *loopTracker) declareRecursion() {
 			depth--
 		} else if !slices.Contains(functions, function.Position()) {
 			functions, depth = append(functions, function.Position()), depth-1
-			if parameters := t.script.recursionStates[convertPosition(function.Position())]; parameters != nil && stateHash == 0 {
-				stateHash = xxh3.Hash(t.encoder.encodeFrame(frame, parameters))
+			if site := t.script.recursions[convertPosition(function.Position())]; site != nil && innermost == nil {
+				innermost, stateHash = site, xxh3.Hash(t.encoder.encodeFrame(frame, site.parameters))
 			}
 		}
 	}
-	record.DeclareRecursion(t.rank, depth, stateHash)
+	record.DeclareRecursion(t.rank, depth, stateHash, innermost != nil && innermost.isRepetition)
 }
