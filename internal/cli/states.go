@@ -20,6 +20,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/recorder/faults"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/witness"
@@ -183,6 +184,10 @@ func (c *statesCommand) addTarget(hash digest.Hash) error {
 
 // listJob lists a job whose trace and artifacts are among the blobs of c.host.
 func (c *statesCommand) listJob(current api.Job) error {
+	if kinds, _ := faults.ParseKinds(current.Spec.Options.Faults); len(kinds) > 0 {
+		const format = "%s: the executions of --faults are not stored, so their states cannot be listed; use the witnesses of its findings"
+		return fmt.Errorf(format, render.EscapeText(current.Report.Name))
+	}
 	tracePath, err := c.host.GetBlobPath(c.Context(), current.Spec.Trace)
 	if err != nil {
 		return err
