@@ -59,6 +59,9 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	case !command.ProcessState.Success():
 		result.Error, recorded.Output = cmp.Or(TrimProgramName(recorded.Output), "the target did not record it: "+err.Error()), ""
 	}
+	if job.IsDisagreement(result.Error) {
+		result.Summary.Recording = nil // The build is at fault, so the script is not invalid.
+	}
 	return result, nil
 }
 
