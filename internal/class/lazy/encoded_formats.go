@@ -14,40 +14,6 @@ import (
 // encodedDepthLimit bounds the nesting of a value whose JSON form is an encodedData.
 const encodedDepthLimit = 64
 
-// segmentWriter collects the segments of an encoding.
-type segmentWriter struct {
-	*evaluator
-	encodedData
-	// conditions holds those of the entries and cases.
-	conditions    map[condition]bool
-	isUnsupported bool
-}
-
-func (w *segmentWriter) addSegment(isPresent condition, content string) {
-	w.chargeWork(conditionWork)
-	w.segments = append(w.segments, segment{isPresent, content})
-}
-
-// narrowCondition returns the conjunction of outer with the condition of an entry or a case.
-func (w *segmentWriter) narrowCondition(outer, inner condition) condition {
-	if inner != always && inner != never {
-		w.conditions[min(inner, inner.Not())] = true
-	}
-	return w.And(outer, inner)
-}
-
-// writeEntries calls writeEntry with the condition of each entry, and puts separator between the present ones.
-func (w *segmentWriter) writeEntries(outer condition, entries []guarded, separator string, writeEntry func(condition, int)) {
-	hasEntry := never
-	for index, entry := range entries {
-		if isPresent := w.narrowCondition(outer, entry.condition); isPresent != never {
-			w.addSegment(w.And(isPresent, hasEntry), separator)
-			writeEntry(isPresent, index)
-			hasEntry = w.Or(hasEntry, entry.condition)
-		}
-	}
-}
-
 // preferEncodedText makes delayed, which has an encoding, enumerate its contents only if encodeLazily does not apply.
 func (e *evaluator) preferEncodedText(delayed *thunk) {
 	var encoded value
@@ -99,6 +65,7 @@ func (e *evaluator) encodeLazily(encoded *encoding) value {
 	if w.isUnsupported || len(w.conditions) <= min(enumeratedConditionLimit, e.eagerLimit-1) {
 		return nil
 	}
+	w.starts = append(w.starts, w.end)
 	return e.newEncodedText(&w.encodedData)
 }
 
@@ -127,13 +94,13 @@ func (w *segmentWriter) writeJSON(isPresent condition, v value, depth int) {
 	}
 	switch v := v.(type) {
 	case *choice:
-		for _, current := range v.cases {
-			w.writeJSON(w.narrowCondition(isPresent, current.condition), current.value, depth)
-		}
+		w.writeCases(isPresent, v.cases, func(isSelected condition, selected value) { w.writeJSON(isSelected, selected, depth) })
 	case *number:
+		var cases []guarded
 		for _, constant := range v.listValues() {
-			w.writeJSON(w.narrowCondition(isPresent, w.testEqualNumber(*v, constant)), starlark.MakeInt64(constant), depth)
+			cases = append(cases, guarded{w.testEqualNumber(*v, constant), starlark.MakeInt64(constant)})
 		}
+		w.writeJSON(isPresent, &choice{cases: cases}, depth)
 	case *list:
 		w.addSegment(isPresent, "[")
 		w.writeEntries(isPresent, v.entries, ",", func(hasEntry condition, index int) { w.writeJSON(hasEntry, v.entries[index].value, depth+1) })
@@ -201,8 +168,12 @@ func (e *evaluator) copyDecoded(v value) value {
 			copied.addEntry(key.condition, key.value, e.copyDecoded(values[index]))
 		}
 		return copied
-	case *number, *text: // A text is part of no present entry.
+	case *number, *text, starlark.Int: // A text is part of no present entry.
 		return v
+	case starlark.String:
+		if utf8.ValidString(string(v)) {
+			return v
+		}
 	}
 	encoded, _ := e.callStock(encodeBuiltin, []value{v}, 1) // A jsonInspector has accepted v.
 	decoded, _ := e.callStock(decodeBuiltin, []value{encoded}, 1)
@@ -215,7 +186,7 @@ func (w *segmentWriter) writeJoin(entries []guarded, separator string) {
 		segments, isEncodable := w.listSegments(entries[index].value, false)
 		w.isUnsupported = w.isUnsupported || !isEncodable
 		for _, current := range segments {
-			w.addSegment(w.narrowCondition(isPresent, current.condition), current.content)
+			w.writeOptional(isPresent, current.condition, func(hasSegment condition) { w.addSegment(hasSegment, current.content) })
 		}
 	})
 }

@@ -24,39 +24,21 @@ type segment struct {
 	content   string
 }
 
+func (s segment) isEmpty() bool { return s.condition == never || s.content == "" }
+
 // encodedData is the concatenation of the present segments, each of which is valid UTF-8.
 type encodedData struct {
 	segments []segment
-	// starts has the position of each segment, and lastly the length.
+	// starts has the position of each segment where that is present, and lastly the length.
 	starts []number
+	// hasWideCharacter means that some segment is not ASCII.
+	hasWideCharacter bool
 	// operand is nil, or the argument of json.encode, whose result lies between prefix and whitespace.
 	operand            value
 	prefix, whitespace string
 }
 
 func (d *encodedData) getLength() number { return d.starts[len(d.segments)] }
-
-// addLength returns start, plus the length of added where that is present.
-func addLength(symbolic task.Symbolic, start number, added segment) number {
-	longer := start.addConstant(int64(len(added.content)))
-	if added.condition == always {
-		return longer
-	}
-	// The values of longer are those of start, shifted. Merging them takes linear time, unlike uniteValues.
-	shorter, shift := start.listValues(), int64(len(added.content))
-	values, index := make([]int64, 0, len(shorter)+len(added.content)), 0
-	for _, shifted := range shorter {
-		for shifted += shift; index < len(shorter) && shorter[index] <= shifted; index++ {
-			if shorter[index] < shifted {
-				values = append(values, shorter[index])
-			}
-		}
-		values = append(values, shifted)
-	}
-	return newNumber(values, func(index int) condition {
-		return symbolic.Or(start.testAtLeast(values[index]), symbolic.And(added.condition, longer.testAtLeast(values[index])))
-	})
-}
 
 // buildCell returns the byte at position, which is zero beyond the length.
 func (d *encodedData) buildCell(symbolic task.Symbolic, position int64) *cell {
@@ -83,20 +65,25 @@ func (d *encodedData) buildCell(symbolic task.Symbolic, position int64) *cell {
 	return built
 }
 
-// newEncodedText returns the string of d, whose starts it sets. It returns nil if a segment is not valid UTF-8.
+// newEncodedText returns the string of d, whose starts it sets if they are nil. It returns nil if a segment is not valid UTF-8.
 func (e *evaluator) newEncodedText(d *encodedData) value {
-	d.segments = slices.DeleteFunc(d.segments, func(current segment) bool { return current.condition == never || current.content == "" })
+	if d.starts == nil {
+		d.segments = slices.DeleteFunc(d.segments, segment.isEmpty)
+	}
 	if !slices.ContainsFunc(d.segments, func(current segment) bool { return current.condition != always }) {
 		return starlark.String(strings.Join((&exporter{evaluator: e}).exportSegments(d), ""))
 	}
-	d.starts = []number{newConstant(0)}
-	for index, current := range d.segments {
-		if !utf8.ValidString(current.content) {
-			return nil
-		}
-		e.chargeWork(d.starts[index].countValues())
-		d.starts = append(d.starts, addLength(e.Symbolic, d.starts[index], current))
+	if slices.ContainsFunc(d.segments, func(current segment) bool { return !utf8.ValidString(current.content) }) {
+		return nil
 	}
+	if d.starts == nil {
+		d.starts = []number{newConstant(0)}
+		for index, current := range d.segments {
+			start := d.starts[index]
+			d.starts = append(d.starts, e.extendPosition(start, current.condition, start.addConstant(int64(len(current.content)))))
+		}
+	}
+	d.hasWideCharacter = slices.ContainsFunc(d.segments, func(current segment) bool { return !isASCII(current.content) })
 	symbolic, cells := e.Symbolic, map[int64]*cell{}
 	getCell := func(position int64) *cell {
 		if cells[position] == nil {
@@ -106,6 +93,14 @@ func (e *evaluator) newEncodedText(d *encodedData) value {
 	}
 	length := d.getLength()
 	return &text{spans: []span{{source: &source{cellLength: 1, getCell: getCell, encoded: d, hasDependentCells: true}, end: length.maximum}}, length: length}
+}
+
+// encodedRange is the identity of a text that findEncodedRange accepts.
+type encodedRange struct {
+	data                  *encodedData
+	start, overlongLength int64
+	length                number
+	isBytes               bool
 }
 
 // findEncodedRange returns nil unless t is the slice of an encoded string from start to start+t.length.maximum.
@@ -131,8 +126,7 @@ func (e *evaluator) findEncodedData(t *text) *encodedData {
 // isValidEncodedRange reports whether t is a slice of an encoded string that is known to cut no character.
 func (e *evaluator) isValidEncodedRange(t *text) bool {
 	d, _ := t.findEncodedRange()
-	hasWideCharacter := func(current segment) bool { return !isASCII(current.content) }
-	return d != nil && (!slices.ContainsFunc(d.segments, hasWideCharacter) || e.findEncodedData(t) != nil)
+	return d != nil && (!d.hasWideCharacter || e.findEncodedData(t) != nil)
 }
 
 // appendEncodedRange returns the file content after a write of data at offset, if data is the part of an encoded string
@@ -170,6 +164,7 @@ func (e *evaluator) concatenateEncoded(left, right value) value {
 		joined.operand, joined.prefix, joined.whitespace = operands[1].operand, prefix+operands[1].prefix, operands[1].whitespace
 	}
 	if e.concatenations[key] == nil {
+		joined.starts = concatenateStarts(operands[0], operands[1])
 		e.concatenations[key] = e.newEncodedText(joined)
 	}
 	if t, isText := e.concatenations[key].(*text); isText {

@@ -143,6 +143,10 @@ func getIdentity(v value) any {
 		return identities
 	case *number:
 		return *v
+	case *text: // Each file that a name may have gives its own copy of one encoded string.
+		if d, start := v.findEncodedRange(); d != nil {
+			return encodedRange{d, start, v.overlongLength, v.length, v.isBytes}
+		}
 	}
 	return v
 }

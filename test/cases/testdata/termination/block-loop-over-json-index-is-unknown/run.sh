@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct one-rank `restart` is `UNKNOWN` if it writes a JSON index of 150 bytes in blocks of 4 KiB
-# known-bug
 # Exit status: 1 while the bug shows, 0 if index.star gets the complete verdict "passed", 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

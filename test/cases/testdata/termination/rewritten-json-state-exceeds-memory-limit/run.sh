@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A `restart` that reads a JSON state of 24 entries and writes it back kills its unit, and the job is `incomplete`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if state.star passes, 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

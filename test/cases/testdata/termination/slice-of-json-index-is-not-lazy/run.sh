@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct `restart` has no verdict for minutes if it writes `data[0:len(data)]` of a JSON index, and passes in 1 s with `data`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if index.star gets the complete verdict "passed", 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
