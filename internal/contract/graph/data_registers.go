@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 )
 
@@ -39,6 +40,7 @@ func (v *verifier) listDataRegisters(fileID uint64, h *history) (registers []obs
 			if r.register == nil {
 				continue
 			}
+			v.chargeWork(registerValueWork * explore.Work(len(contents[index])))
 			for contentIndex, observed := range contents[index] {
 				isLost := func(t *tail) bool { return t.offset <= start && hashBytes(observed.data[t.offset-offset:]) == 0 }
 				value := hashBytes(observed.data[start-offset : end-offset])

@@ -7,23 +7,27 @@ import (
 	"slices"
 	"sync"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
-
-// verificationStepBudget limits the solver's steps per value of a register.
-const verificationStepBudget = 1 << 24
 
 // VerifyGuarantees returns those of declared that hold in every crash of a real execution,
 // whose graph is that of table. program recovers files. A guarantee that cannot be decided is not in the result.
 func VerifyGuarantees(
 	table *guard.Table, program task.Program, files RecoveredFileSystem, declared trace.Guarantees,
 ) (trace.Guarantees, error) {
-	v, kept := &verifier{table: table, solver: table.NewSolver()}, trace.Guarantees{}
+	workLimit := verificationWorkPerRun * min(max(table.GetGraph().Trace.Workload.RunBudget, explore.DefaultRunBudget), 1<<32)
+	return verifyWithinLimit(table, program, files, declared, workLimit)
+}
+
+// selectGuarantees is VerifyGuarantees with the error explore.ErrWorkLimit.
+func (v *verifier) selectGuarantees(program task.Program, files RecoveredFileSystem, declared trace.Guarantees) (trace.Guarantees, error) {
+	table, kept := v.table, trace.Guarantees{}
 	h, err := v.buildHistory(declared)
 	if err == nil {
-		v.observed, err = observeFiles(table, program, files, h)
+		v.observed, err = observeFiles(table, program, files, h, v.workLimit)
 	}
 	if err != nil {
 		return kept, err
@@ -58,6 +62,7 @@ type verifier struct {
 	table    *guard.Table
 	solver   *guard.Solver
 	observed observations
+	workMeter
 }
 
 // buildHistory orders the calls by the happens-before of the execution.
@@ -80,7 +85,8 @@ func (v *verifier) rebuildHistory(guarantees trace.Guarantees) *history {
 }
 
 func (v *verifier) isPossible(condition guard.Guard) bool {
-	return v.solver.Solve(condition, verificationStepBudget, nil) != guard.Unsatisfiable
+	v.chargeWork(queryWork)
+	return v.solver.Solve(condition, guard.GetStepBudget((v.workLimit-v.getWork())/solverStepWork), nil) != guard.Unsatisfiable
 }
 
 // hasAtomicSizes reports whether every size is 0, or one that a call has left.
@@ -186,6 +192,7 @@ func (v *verifier) listViolations(h *history, widen widening) (violations []guar
 	// A value that a register has had before shows a change only together with the result of the first pass.
 	evidences := v.inferPersistence(h, registers, v.inferPersistence(h, registers, nil, widen), widen)
 	for _, r := range registers {
+		v.chargeWork(registerValueWork * explore.Work(len(r.values)))
 		// later is the union of the evidence of the changes after a value.
 		later, isSeen := &evidence{condition: guard.False, sector: r.sector, otherCondition: guard.False}, map[uint64]bool{}
 		for index, value := range slices.Backward(append([]uint64{0}, r.values...)) {
@@ -221,6 +228,7 @@ func (v *verifier) inferPersistence(
 ) map[*change]*evidence {
 	reasons, sectors := map[*change][]*evidence{}, map[*change]*sector{}
 	for _, r := range registers {
+		v.chargeWork(registerValueWork * explore.Work(len(r.values)))
 		// nextIndexes has the change after the last one that has set a value.
 		nextIndexes := map[uint64]int{0: 0}
 		for index, c := range r.changes {
@@ -251,6 +259,7 @@ func (v *verifier) inferPersistence(
 		isSynced := v.table.UnionAll(syncs)
 		for _, c := range slices.Backward(current.changes) {
 			e, conditions, parts := &evidence{sector: sectors[c], otherCondition: isSynced}, slices.Clone(syncs), reasons[c]
+			v.chargeWork(registerValueWork)
 			for _, later := range c.successors {
 				parts = append(parts, cmp.Or(evidences[later], &evidence{condition: guard.True})) // An edge against the order of calls fails.
 			}

@@ -47,7 +47,7 @@ type observer struct {
 // observeFiles reads files after program, in every crash of table: all names and sizes, and the sectors for which
 // declared relies on a guarantee.
 func observeFiles(
-	table *guard.Table, program task.Program, files RecoveredFileSystem, declared *history,
+	table *guard.Table, program task.Program, files RecoveredFileSystem, declared *history, workLimit explore.Work,
 ) (observations, error) {
 	observed := map[entryKey]map[uint64]guard.Guard{}
 	o := &observer{declared: declared, files: files, indexes: map[fsview.Node]string{}}
@@ -56,7 +56,7 @@ func observeFiles(
 	program.Oracle = append(slices.Clip(program.Oracle), phase)
 	// Each value of a register needs its own event.
 	runBudget := explore.DefaultRunBudget + int64(len(table.GetGraph().Trace.Events))
-	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true})
+	result, err := explore.FindClasses(table, program, explore.Options{RunBudget: runBudget, SkipsLossSearch: true, WorkLimit: workLimit})
 	for _, leaf := range result.Leaves {
 		if leaf.Limit != nil {
 			return observations{}, leaf.Limit
@@ -135,12 +135,12 @@ func (o *observer) readSectors(context task.Context, node fsview.Node) {
 	}
 }
 
-// reliesOnGuarantee reports whether the extents of s have different ranges, or one is forced by the sync of a rank
+// reliesOnGuarantee reports whether s is ordered and its extents have different ranges, or one is forced by the sync of a rank
 // that has not seen its call return.
 func (s *sector) reliesOnGuarantee() bool {
 	return slices.ContainsFunc(s.extents, func(e *extent) bool {
 		isEarly := func(sync *call) bool { return !e.call.observedOrder.HappensBefore(e.call.End, sync.Begin) }
-		return e.start != s.extents[0].start || e.end != s.extents[0].end ||
+		return s.isOrdered && (e.start != s.extents[0].start || e.end != s.extents[0].end) ||
 			e.call.group != nil && slices.ContainsFunc(e.call.group.syncs, isEarly)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/result/finding"
@@ -31,11 +32,28 @@ func selectBareGuarantees(declared trace.Guarantees) trace.Guarantees {
 	return declared
 }
 
+// verifyBareGuarantees sets Progress.BareGuarantees. If no oracle reads the contract graph of the first execution, that needs
+// no test. A class whose graph is read then has other calls, and tests them on its own execution.
+func (s *Selector) verifyBareGuarantees() {
+	p, first := &s.Progress, *s.GetFirst()
+	p.BareGuarantees = selectBareGuarantees(s.first.System.Guarantees)
+	first.System.Guarantees = p.BareGuarantees
+	if g, err := graph.Build(&first, nil); err == nil {
+		if phases, _ := s.oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem()); len(phases) == 0 {
+			clear(p.FirstHistories)
+			return
+		}
+	}
+	p.BareGuarantees, _ = s.oracle.VerifyGuarantees(s.GetFirst(), p.BareGuarantees)
+}
+
 // verifyGuarantees returns those of kept that the execution of the class keeps too.
 func (e *evaluation) verifyGuarantees(kept trace.Guarantees) *trace.Guarantees {
 	// If no calls conflict, the only class has the first execution too, which is verified.
 	if e.hasSeveralRanks() && !e.item.HasFirstExecution {
-		kept = e.selector.oracle.VerifyGuarantees(e.class.Trace, kept)
+		var work explore.Work
+		kept, work = e.selector.oracle.VerifyGuarantees(e.class.Trace, kept)
+		e.EvaluationWork += max(0, work-confirmationFactor*e.RecordingWork) // The budgets of the search allow for a usual test.
 	}
 	return &kept
 }

@@ -47,11 +47,17 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	if e.item.Latent != nil || e.item.FailingAssertions != nil {
 		options.WorkBudget = 0
 	}
+	options.WorkLimit = e.getPairWorkLimit()
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.class.Edges, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
 	}, passing, e.item.Cases, options)
+	if err == nil {
+		e.EvaluationWork += pairs.MeasureWork()
+	}
 	switch {
+	case errors.Is(err, explore.ErrWorkLimit) && options.WorkLimit > 0:
+		return errCostlyClass
 	case errors.Is(err, secondcrash.ErrAudit):
 		return err
 	case err != nil:
@@ -62,12 +68,13 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		e.Items[0].Ranks, e.Items[0].Cases, e.Items[0].DefersConfirmation = nil, nil, false
 		return nil
 	case e.item.Latent != nil:
+		pairs.WorkLimit = 0
 		e.explainLatentPairs(pairs)
 		return nil
 	case e.needsGuarantees(pairs.Table, pairs.Leaves):
 		return e.evaluateWithGuarantees()
 	}
-	suspects := e.addResult(pairs.Graph, pairs.Result)
+	suspects := e.addResult(pairs.Graph, explore.Result{Leaves: pairs.Leaves})
 	for index, deferred := range pairs.DeferredCases {
 		part := e.item
 		part.DefersConfirmation = part.DefersConfirmation || index > 0
@@ -83,7 +90,15 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		e.Items = append(e.Items, confirmation)
 		return nil
 	}
+	decidedWork := pairs.MeasureWork()
 	e.addSamples(pairs, suspects)
+	e.EvaluationWork += pairs.MeasureWork() - decidedWork
+	// The confirmation begins with all groups of ranks of the first execution.
+	if groupCount := len(secondcrash.ListRankGroups(e.class.Trace)); len(suspects) > 0 && options.WorkLimit > 0 &&
+		pairs.MeasureWork()*explore.Work(groupCount) > options.WorkLimit {
+		return errCostlyClass
+	}
+	pairs.WorkLimit = 0
 	return e.resolveSuspects(pairs.Graph, suspects)
 }
 

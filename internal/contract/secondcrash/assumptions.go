@@ -73,6 +73,7 @@ func (e *Evaluation) assignOrdinals(calls []restartCall, operations []assumption
 func (e *Evaluation) CompleteRules(guards []guard.Guard, domain guard.Guard, texts []string) (added []string) {
 	calls, operations := e.listCalls()
 	templates := slices.Clip(texts)
+	e.startSearch(searchStepsPerRun)
 	for round := range ruleLimit {
 		remainder := e.Table.And(domain, e.testRules(calls, operations, slices.Concat(texts, added)))
 		pair, answer := e.findPair(guards, remainder)

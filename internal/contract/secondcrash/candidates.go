@@ -44,13 +44,17 @@ func (e *Evaluation) ListCandidates() (candidates []Candidate, limits []task.Lim
 		}
 		assertions[source] = append(assertions[source], leaf.Guard)
 	}
+	e.startSearch(searchStepsPerRun)
 	for _, source := range sources {
 		found, isDecided := e.listCauses(assertions[source])
+		if len(found) == 0 {
+			found = append(found, e.failingPairs[source])
+		}
 		for _, pair := range found {
 			candidates = append(candidates, e.describePair(pair, source))
 		}
-		if !isDecided && len(found) == 0 {
-			limits = append(limits, task.LimitError{Reason: solverBudgetReason, Source: source})
+		if !isDecided {
+			limits = append(limits, task.LimitError{Reason: causeBudgetReason, Source: source})
 		}
 	}
 	slices.SortFunc(limits, task.CompareLimits)
@@ -86,6 +90,9 @@ func (e *Evaluation) listLosslessGuards() (guards []guard.Guard) {
 // their union would propagate through the clauses of all.
 func (e *Evaluation) findPair(guards []guard.Guard, condition guard.Guard) (_ persistence.Set, result guard.Answer) {
 	for _, failing := range guards {
+		if e.getRemainingSteps() <= 0 {
+			return e.Table.GetGraph().NewSet(), guard.Unknown
+		}
 		e.Table.ForgetClauses()
 		pair, answer := e.solvePassing(e.Table.And(failing, condition), e.solverBudget)
 		if answer == guard.Satisfiable {
@@ -198,6 +205,7 @@ func (e *Evaluation) describePair(pair persistence.Set, source string) Candidate
 
 // FindFirstCrash returns the first crash of a pair in failing. It prefers a pair whose second crash is a kill.
 func (e *Evaluation) FindFirstCrash(failing guard.Guard) (persistence.Set, guard.Answer) {
+	e.startSearch(searchStepsPerRun)
 	pair, answer := e.findKill([]guard.Guard{failing}, guard.True)
 	if answer != guard.Satisfiable {
 		pair, answer = e.findPair([]guard.Guard{failing}, guard.True)

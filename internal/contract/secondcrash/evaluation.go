@@ -47,8 +47,14 @@ type Evaluation struct {
 	workBudget, workLimit explore.Work
 	solver                *guard.Solver
 	solverBudget          int
+	// stepLimit is the solver step count of Table at which the current search has used its budget.
+	stepLimit int64
+	// WorkLimit, unless 0, is the MeasureWork past which the results are void.
+	WorkLimit explore.Work
 	// exploredStepCount is the solver steps of Table that Work includes.
 	exploredStepCount int64
+	// failingPairs has a pair that decideLeaves has found, by the source of the assertion that it breaks.
+	failingPairs map[string]persistence.Set
 	// removeLosses is nil, or the substitution of findKill.
 	removeLosses func(guard.Guard) guard.Guard
 }
@@ -68,8 +74,8 @@ func ListRankGroups(recorded *trace.Trace) [][]int {
 // EvaluateContract evaluates the pairs whose first crash is one of the contract graph of recorded and edges. It calls
 // buildPhases for the phases that read that.
 // It considers only the first crashes that satisfy all roots of domain, which should exclude those that fail alone.
-// cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget and
-// Ranks apply.
+// cases is nil, or one of the DeferredCases of an evaluation with equal arguments. Of options, only RunBudget, WorkBudget,
+// WorkLimit and Ranks apply. Past WorkLimit, the error is explore.ErrWorkLimit.
 func EvaluateContract(
 	recorded *trace.Trace, edges []graph.Edge, buildPhases func(*graph.Graph) []task.Phase,
 	domain guard.Exported, cases *CaseSet, options explore.Options,
@@ -151,7 +157,7 @@ func evaluatePairs(
 			return nil, err
 		}
 		e := &Evaluation{Table: table, Passing: table.And(roots...), crash: &crash{history: h, variables: added, table: table}}
-		e.workBudget, e.solver = options.WorkBudget, table.NewSolver()
+		e.workBudget, e.WorkLimit, e.solver = options.WorkBudget, options.WorkLimit, table.NewSolver()
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
 		e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
 		if err := e.exploreRecovery(program); err != nil {
@@ -163,7 +169,9 @@ func evaluatePairs(
 		}
 		if e.HasDependentRanks || !used.exceedsCounts(counts) {
 			e.exploredStepCount = table.GetSolverStepCount()
-			if err := e.decideLeaves(); err != nil {
+			if err := e.decideLeaves(); e.ExceedsWorkLimit() {
+				return nil, explore.ErrWorkLimit
+			} else if err != nil {
 				return nil, err
 			}
 			return e, nil
@@ -183,16 +191,21 @@ const solverBudgetReason = "a failure was neither found nor excluded (run budget
 // decideLeaves completes Passing, removes the leaves outside it, and turns undecided failures into limits.
 func (e *Evaluation) decideLeaves() error {
 	leaves := e.Leaves
+	e.failingPairs = map[string]persistence.Set{}
 	if e.Leaves = nil; e.HasDependentRanks {
 		return nil
 	}
 	// A second crash before the first call of restart leaves the files of the first.
 	omitSecondCrash, budget := e.fixSecondCrash(e.Table.GetGraph().NewSet()), e.solverBudget
+	e.startSearch(decisionStepsPerRun)
 	var pairs []persistence.Set
 	var answers []guard.Answer
 	var rejected []explore.Leaf
 	for _, leaf := range leaves {
 		pair, answer := e.solvePassing(leaf.Guard, budget)
+		if answer != guard.Unsatisfiable { // The job cannot pass any more, so the other leaves can only add findings.
+			e.shortenSearch(searchStepsPerRun)
+		}
 		if answer == guard.Unknown || answer == guard.Satisfiable && leaf.Limit != nil {
 			budget = e.solverBudget / 64 // The evaluation cannot pass any more, so it only looks for easy failures.
 		} else if answer == guard.Satisfiable {
@@ -200,15 +213,19 @@ func (e *Evaluation) decideLeaves() error {
 		}
 		pairs, answers = append(pairs, pair), append(answers, answer)
 	}
+	e.startSearch(searchStepsPerRun)
 	if err := e.auditRejectedCrashes(rejected); err != nil {
 		return err
 	}
 	e.Passing = e.Table.And(e.Passing, e.uniteLeaves(rejected).Not())
 	for index, leaf := range leaves {
+		if answers[index] == guard.Satisfiable && !e.Table.Evaluate(e.Passing, pairs[index]) {
+			pairs[index], answers[index] = e.solvePassing(leaf.Guard, e.solverBudget)
+		}
 		if answers[index] == guard.Unknown && leaf.Failure != nil {
 			leaf.Failure, leaf.Limit = nil, &task.LimitError{Reason: solverBudgetReason, Source: GetSource(leaf.Failure)}
-		} else if answers[index] == guard.Satisfiable && !e.Table.Evaluate(e.Passing, pairs[index]) {
-			_, answers[index] = e.solvePassing(leaf.Guard, e.solverBudget)
+		} else if answers[index] == guard.Satisfiable && leaf.Failure != nil {
+			e.failingPairs[GetSource(leaf.Failure)] = pairs[index]
 		}
 		if answers[index] != guard.Unsatisfiable {
 			e.Leaves = append(e.Leaves, leaf)
@@ -228,9 +245,9 @@ func (e *Evaluation) uniteLeaves(leaves []explore.Leaf) guard.Guard {
 // solvePassing returns the smallest pair of a cube that implies f, within Passing. Most searches need not visit that.
 func (e *Evaluation) solvePassing(f guard.Guard, budget int) (persistence.Set, guard.Answer) {
 	var cube guard.Cube
-	answer := e.solver.Solve(f, budget, &cube)
+	answer := e.solver.Solve(f, min(budget, e.getStepBudget()), &cube)
 	if answer == guard.Satisfiable && !e.Table.Evaluate(e.Passing, cube.BuildSmallestPair(e.Table.GetGraph())) {
-		answer = e.solver.Solve(e.Table.And(f, e.Passing), budget, &cube)
+		answer = e.solver.Solve(e.Table.And(f, e.Passing), min(budget, e.getStepBudget()), &cube)
 	}
 	if answer != guard.Satisfiable {
 		return nil, answer

@@ -64,8 +64,13 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	if s.isCase && e.Passing != guard.True {
 		limit = min(limit, failingCaseWorkPerRun*min(e.runBudget, 1<<32))
 	}
+	if e.WorkLimit > 0 {
+		limit = max(1, min(limit, e.WorkLimit-e.Work))
+	}
 	result, err := e.recovery.ExploreRest(explore.Domain{Condition: s.selection, Window: e.Table.BuildWindow(s.selection)}, s.assumption, c, limit)
-	if errors.Is(err, explore.ErrWorkLimit) {
+	if e.WorkLimit > 0 && e.Work+result.Work >= e.WorkLimit {
+		return s.reserved, explore.ErrWorkLimit
+	} else if errors.Is(err, explore.ErrWorkLimit) {
 		result.Leaves, e.workLimit, err = append(result.Leaves, skipped), 0, nil
 	}
 	e.Work, e.RunCount, e.HasDependentRanks = e.Work+result.Work, e.RunCount+result.RunCount, c.hasDependentRanks

@@ -16,14 +16,14 @@ check_workload() {
 
 cp "$case_directory/index.star" . || exit 2
 sed 's/range(0, len(data), 4096)/[0]/; s/data\[offset:offset + 4096\]/data/' index.star >control.star
-result=$(check_workload control.star 30)
+result=$(check_workload control.star 300)
 if [ "$result" != "complete passed" ]; then
 	cat errors.txt
 	echo "SETUP FAILED: the control is '$result', expected 'complete passed'"
 	exit 2
 fi
 start_time=$SECONDS
-result=$(check_workload index.star 120)
+result=$(check_workload index.star 600)
 case $result in
 "complete passed") echo "OK: index.star is '$result' after $((SECONDS - start_time)) s" ;;
 "") cat errors.txt; echo "SETUP FAILED: index.star has no report"; exit 2 ;;

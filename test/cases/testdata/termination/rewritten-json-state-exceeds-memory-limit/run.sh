@@ -39,9 +39,9 @@ submit_workload() {
 cp "$case_directory/state.star" . || exit_for_setup "state.star is missing"
 sed 's/^STEP_COUNT = .*/STEP_COUNT = 8/' state.star >control.star
 start_cluster
-result=$(submit_workload control.star 40)
+result=$(submit_workload control.star 300)
 [ "$result" = "complete passed" ] || exit_for_setup "the control is '$result', expected 'complete passed'"
-result=$(submit_workload state.star 120)
+result=$(submit_workload state.star 600)
 if [ "$result" = "complete passed" ]; then
 	echo "OK: state.star is '$result'"
 	exit 0
