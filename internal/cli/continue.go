@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -102,7 +103,8 @@ func continueJob(ctx context.Context, cluster *connection, earlier api.Job, requ
 		if err := cluster.UploadBlob(ctx, spec.Continuation, submit.Blob{Content: continuation}); err != nil {
 			return api.Job{}, err
 		}
-	case requested == (job.Options{}) && !earlier.Report.Coverage.HasKind(trace.SelectionLimit):
+	case requested == (job.Options{}) && !earlier.Report.Coverage.HasKind(trace.SelectionLimit) &&
+		!slices.ContainsFunc(earlier.Report.Unexplorable, report.Unexplorable.NamesRunBudget):
 		return api.Job{}, fmt.Errorf("its states are unexplorable for the reason %q; pass the budget to raise", earlier.Report.Unexplorable[0].Reason)
 	}
 	results, err := cluster.Submit(ctx, "", []api.Submission{{Name: name, Spec: spec}})
