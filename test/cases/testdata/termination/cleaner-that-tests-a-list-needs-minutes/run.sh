@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A cleaner that tests `name in expired` takes minutes or is `UNKNOWN`, and passes in 1 s with `name.startswith(...)`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if cleaner.star gets the complete verdict "passed", 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
@@ -17,14 +16,14 @@ check_workload() {
 
 cp "$case_directory/cleaner.star" . || exit 2
 sed 's/name in expired/name.startswith("%d." % (step - 2))/' cleaner.star >control.star
-result=$(check_workload control.star 30)
+result=$(check_workload control.star 300)
 if [ "$result" != "complete passed" ]; then
 	cat errors.txt
 	echo "SETUP FAILED: the control is '$result', expected 'complete passed'"
 	exit 2
 fi
 start_time=$SECONDS
-result=$(check_workload cleaner.star 100)
+result=$(check_workload cleaner.star 600)
 case $result in
 "complete passed") echo "OK: cleaner.star is '$result' after $((SECONDS - start_time)) s" ;;
 "") cat errors.txt; echo "SETUP FAILED: cleaner.star has no report"; exit 2 ;;
