@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -54,10 +53,9 @@ func TestGatePassesNoSecondBug(t *testing.T) {
 				t.Fatalf("the baseline has the status %d, expected 1", status)
 			}
 			w.writeFile("baseline.jsonl", baseline)
-			gates := [][]string{{"--model", model, "--baseline", "baseline.jsonl", "--fail-on", "new"}}
-			if !strings.Contains(baseline, `"none"`) {
-				w.writeRisks("--model", model, "job.star")
-				gates = append(gates, []string{"--model", model, "--accepted-risks", "risks.txt"})
+			w.writeRisks("--model", model, "job.star")
+			gates := [][]string{
+				{"--model", model, "--baseline", "baseline.jsonl", "--fail-on", "new"}, {"--model", model, "--accepted-risks", "risks.txt"},
 			}
 			secondStatus, _ := w.getGateStatus(second, "--model", model)
 			for _, gate := range gates {
@@ -70,6 +68,77 @@ func TestGatePassesNoSecondBug(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Where recovery discards the unsynced /first/state, every state with the mark fails at that file, and none shows the second bug.
+func TestDiscardedAppendHidesNoSecondBug(t *testing.T) {
+	const script = `omitted = [%s]
+def setup(io):
+    io.mkdir("/first")
+    io.mkdir("/second")
+def run(io, rank):
+    for index, directory in enumerate(["/first", "/second"]):
+        file = io.create(directory + "/state")
+        io.write(file, 0, "data")
+        if 2 * index not in omitted:
+            io.fsync(file)
+        if 2 * index + 1 not in omitted:
+            io.fsync_dir(directory)
+    io.mark("saved")
+def check(io):
+    if io.reached("saved") and not (io.holds("/first/state", 0, "data") and io.holds("/second/state", 0, "data")):
+        fail("a state is lost")
+`
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	for _, model := range []string{"posix", "ext4-writeback"} {
+		w.writeFile("job.star", fmt.Sprintf(script, "0"))
+		check := []string{"check", "job.star", "--skip-fix-tests", "--model", model}
+		w.writeFile("baseline.jsonl", w.runCommand(1, append(check, "--json")...).stdout)
+		w.writeRisks("--model", model, "job.star")
+		// No sync has the index 9, and ext4 needs no sync of the directory after that of a new file.
+		for second, expectedStatus := range map[string]int{"9": 0, "2": 1, "3": map[string]int{"posix": 1}[model]} {
+			w.writeFile("job.star", fmt.Sprintf(script, second))
+			w.runCommand(expectedStatus, check...)
+			w.writeFile("job.star", fmt.Sprintf(script, "0, "+second))
+			w.runCommand(expectedStatus, append(check, "--baseline", "baseline.jsonl", "--fail-on", "new")...)
+			w.runCommand(expectedStatus, append(check, "--accepted-risks", "risks.txt")...)
+		}
+		w.runCommand(1, append(check, "--accepted-risks", "risks.txt", "--executions", "1")...)
+	}
+}
+
+func TestRuleForAnEmptyMarkSelectsNoOther(t *testing.T) {
+	const script = `def run(io, rank):
+    io.mkdir("/a")
+    io.mark(%[1]q)
+def check(io):
+    if io.reached(%[1]q) and not io.exists("/a"):
+        fail("lost")
+`
+	w := newWorkspace(t)
+	w.writeFile("job.star", fmt.Sprintf(script, ""))
+	w.writeRisks("job.star")
+	w.runCommand(0, "check", "job.star", "--accepted-risks", "risks.txt")
+	w.writeFile("job.star", fmt.Sprintf(script, "saved"))
+	w.runCommand(1, "check", "job.star", "--accepted-risks", "risks.txt")
+}
+
+func TestOtherLoadAliasIsAnotherCheck(t *testing.T) {
+	const script = `load("checks.star", selected = %q, other = %q)
+def run(io, rank):
+    io.mkdir("/a")
+    %s
+    io.mark("saved")
+def check(io):
+    [selected, other][0](io)
+`
+	w := newWorkspace(t)
+	w.writeFile("checks.star", "def strict(io):\n    if io.reached('saved') and not io.exists('/a'): fail('lost')\ndef lax(io):\n    io.reached('saved')\n")
+	w.writeFile("job.star", fmt.Sprintf(script, "strict", "lax", "io.barrier()"))
+	w.writeFile("baseline.jsonl", w.runCommand(1, "check", "job.star", "--json").stdout)
+	w.writeFile("job.star", fmt.Sprintf(script, "lax", "strict", "io.barrier()\n    io.barrier()"))
+	w.requireText(w.runCommand(0, "check", "job.star", "--baseline", "baseline.jsonl", "--json").stdout, `"absent"`)
 }
 
 func TestGateNamesAMissingJob(t *testing.T) {

@@ -72,6 +72,7 @@ func (b *manifestBuilder) removeFaultsEntries(source input.Source, traceContract
 		return
 	}
 	entry := b.newEntry(source, nil)
+	entry.IsSuperseded = true
 	entry.Settings, _ = b.preparer.HashFlagSettings(source, b.contract+faults)
 	if b.formerEntries = append(b.formerEntries, entry); source.IsTrace() {
 		var err error

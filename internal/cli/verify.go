@@ -7,13 +7,16 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
@@ -107,10 +110,39 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		earlier := analysis.SummarizeInputs(recorded, stored.Spec)
 		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
 		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
+		if status == exitPassed {
+			unused, err := listUnusedFiles(command.Context(), host, output.getJobs()[0].Spec.Trace, recorded, stored.Finding.Files)
+			if err != nil {
+				return err
+			}
+			if len(unused) > 0 && strings.HasPrefix(conclusion, string(triage.Absent)) {
+				conclusion, status = conclusion+"; the script no longer changes "+strings.Join(unused, ", "), exitIncomplete
+			}
+		}
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
 		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
+}
+
+// listUnusedFiles returns those of files that the run of earlier changes, and that of the trace in the blob current does not.
+// A check that skips a missing file passes such a run, whatever has become of the bug.
+func listUnusedFiles(ctx context.Context, host *machine, current digest.Hash, earlier *trace.Trace, files []string) ([]string, error) {
+	path, err := host.GetBlobPath(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := trace.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	isChanged := func(t *trace.Trace, file string) bool {
+		return slices.ContainsFunc(t.Calls, func(call trace.Call) bool {
+			isRenamedAbove := call.NewPath != "" && strings.HasPrefix(file+"/", call.NewPath+"/")
+			return call.Begin != trace.None && finding.HasEffect(&call) && (call.Path == file || isRenamedAbove)
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !isChanged(earlier, file) || isChanged(recorded, file) }), nil
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.

@@ -39,8 +39,15 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 			break
 		}
 	}
-	if located, isLocated := errors.AsType[errorWithSite](err); isLocated && event.Name == "" {
-		event.Site = r.getSiteIndex(located.GetSiteWithCallers())
+	if located, isLocated := errors.AsType[errorWithSite](err); isLocated {
+		site, read := located.GetSiteWithCallers(), rank.lastRead
+		isFailedRead := read.name != "" && site.File == read.site.File && site.Line == read.site.Line && strings.Contains(err.Error(), read.path)
+		if isFailedRead || event.Name == "" {
+			event.Site = r.getSiteIndex(site)
+		}
+		if isFailedRead {
+			event.Name = read.name + " " + read.path
+		}
 	}
 	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true
 }

@@ -189,7 +189,17 @@ func (j judge) checkExistence(target *object) error {
 	if isDurable, err := j.hasDurablePath(target, map[*object]bool{}); !isDurable || err != nil {
 		return err
 	}
-	return newFailure(damageNameLost, target.path, "one of its names, because it had a durable one", "no such file or directory")
+	return newFailure(damageNameLost, j.getCurrentPath(target), "one of its names, because it had a durable one", "no such file or directory")
+}
+
+// getCurrentPath returns the last name that a started call gives target. A later one may still belong to another object.
+func (j judge) getCurrentPath(target *object) string {
+	for _, placement := range slices.Backward(target.placements) {
+		if len(target.placements) > 1 && j.hasStarted(placement) {
+			return placement.destination.path
+		}
+	}
+	return target.path
 }
 
 // hasDurablePath reports whether durable entries lead from the root to target.

@@ -88,13 +88,23 @@ func (e *explainer) listAssumptions(c *cause) []string {
 	}
 	for _, class := range c.guards {
 		if !s.excludeClass(class, c.lower) {
-			return []string{assumption.None}
+			return s.listDiscardAssumptions(c)
 		}
 	}
 	if len(s.edges) == 0 {
 		return []string{assumption.None}
 	}
 	return s.DescribeEdges(s.edges, c.failures)
+}
+
+// listDiscardAssumptions returns the edge of the witness of c if recovery discards its write, and otherwise None. No state
+// of the graph has that write. The contract graphs have such states, and CompleteAssumptions adds the edges that they need.
+func (s *edgeSearch) listDiscardAssumptions(c *cause) []string {
+	found, isFound := finding.FindDiscardedWrite(s.graph, c.examples[0].failure, c.examples[0].Example)
+	if !isFound || !finding.HasContractProof(s.graph, found.First) {
+		return []string{assumption.None}
+	}
+	return s.DescribeEdges([]finding.Edge{{Required: s.GetOperation(found.First), Trigger: s.GetOperation(found.Second)}}, c.failures)
 }
 
 // excludeClass adds edges until no crash outside lower is in class, and reports whether it has succeeded.

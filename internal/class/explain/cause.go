@@ -109,9 +109,14 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 		}
 		related := e.table.Or(byDamage[leaf.Failure.Damage]...)
 		found, fails := explainWithin(related)
-		if own, isIndependent := e.findIndependentLeaves(leaves, leaf, found.Witness, explained); isIndependent {
+		discarded := e.findDiscardedWrite(leaves, found)
+		if own, isIndependent := e.findIndependentLeaves(leaves, leaf, found.Witness, explained, discarded != finding.NoNode); isIndependent {
 			other, otherFails := explainWithin(own)
-			if e.sharesFile([]persistence.Node{found.Cause.First, found.Cause.Second}, other.Cause.First) {
+			faulty := []persistence.Node{found.Cause.First, found.Cause.Second}
+			if discarded != finding.NoNode {
+				faulty = []persistence.Node{discarded}
+			}
+			if e.sharesFile(faulty, other.Cause.First) {
 				e.selectFailure(*leaf.Failure, related)
 			} else {
 				found, fails = other, otherFails
@@ -133,11 +138,21 @@ func (e *explainer) explainLevel(leaves []explore.Leaf, lower guard.Guard) guard
 	return e.table.Or(all...)
 }
 
+// findDiscardedWrite returns the write whose discard by recovery makes x fail, or NoNode.
+func (e *explainer) findDiscardedWrite(leaves []explore.Leaf, x finding.Example) persistence.Node {
+	if index := slices.IndexFunc(leaves, func(leaf explore.Leaf) bool { return e.table.Evaluate(leaf.Guard, x.Witness) }); index >= 0 {
+		if found, isFound := finding.FindDiscardedWrite(e.graph, *leaves[index].Failure, x); isFound {
+			return found.First
+		}
+	}
+	return finding.NoNode
+}
+
 // findIndependentLeaves returns the union of the leaves with the file and the damage of leaf, and whether witness has
 // left them for an independent assertion. Only the leaves of independent assertions overlap, and shrinking from one into
-// the other would report only the earlier of two mistakes.
+// the other would report only the earlier of two mistakes. If isDiscarded, witness fails without any loss, so every leaf can shrink to it.
 func (e *explainer) findIndependentLeaves(
-	leaves []explore.Leaf, leaf explore.Leaf, witness persistence.Set, explained guard.Guard,
+	leaves []explore.Leaf, leaf explore.Leaf, witness persistence.Set, explained guard.Guard, isDiscarded bool,
 ) (own guard.Guard, isIndependent bool) {
 	var guards []guard.Guard
 	for _, other := range leaves {
@@ -147,7 +162,7 @@ func (e *explainer) findIndependentLeaves(
 	}
 	own = e.table.Or(guards...)
 	return own, leaf.Failure.Layer == task.Application && !e.table.Evaluate(own, witness) &&
-		e.solver.Solve(e.table.And(leaf.Guard, explained), e.limitStepBudget(solverStepBudget), nil) == guard.Satisfiable
+		(isDiscarded || e.solver.Solve(e.table.And(leaf.Guard, explained), e.limitStepBudget(solverStepBudget), nil) == guard.Satisfiable)
 }
 
 // groupLeaves drops the leaves that lower covers, and returns the others by signature, earliest first.

@@ -68,6 +68,8 @@ type Entry struct {
 	DeclaredSettings digest.Hash `json:"declared_settings,omitzero"`
 	// Error says why the input has no job. It is empty for a directory or a module, which needs none.
 	Error string `json:"error,omitempty"`
+	// IsSuperseded removes the job of an entry without an error, because its input now has a job under other Settings.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 }
 
 // RemoveRequest removes the entries of the caller's Batch whose Path or job ID is in Selectors.
@@ -168,6 +170,8 @@ type Job struct {
 	Developer   string        `json:"developer"`
 	Batch       string        `json:"batch,omitempty"`
 	SubmittedAt time.Time     `json:"submitted_at"`
+	// Path is that of the job's entry. It is set only in the answer to a query for its batch.
+	Path string `json:"path,omitempty"`
 	// ReplacedBy is the ID of the later submission of the same input to the same batch, if there is one.
 	ReplacedBy string `json:"replaced_by,omitempty"`
 	// FinishedAt is zero until the status is final.
@@ -196,6 +200,8 @@ type Batch struct {
 	JobCounts   map[report.Status]int `json:"job_counts"`
 	// FailedJobCount is the number of jobs with a finding.
 	FailedJobCount int `json:"failed_job_count"`
+	// LimitedJobCount is the number of rejected inputs, and of jobs for which report.Report.HasLimits holds.
+	LimitedJobCount int `json:"limited_job_count,omitempty"`
 	// VerdictCounts has the number of complete jobs with each verdict.
 	VerdictCounts map[report.Verdict]int `json:"verdict_counts,omitempty"`
 	// Label is that of the latest job.

@@ -12,6 +12,9 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
+// formerWorkloadError is the error of an entry that has a job, and whose path has become a module or a directory.
+const formerWorkloadError = `this input had a job, but defines no run any more; correct it, or pass it to "crashcut remove"`
+
 type batchKey struct{ developer, name string }
 
 // batch is the result of the manifests that one developer has submitted under one name. A job of a batch has no
@@ -81,7 +84,12 @@ func (l *Ledger) applyManifest(submit Submit, results []api.SubmitResult, now ti
 			entries[key] = entry{Path: input.Path, JobID: jobID, Error: input.Error}
 		}
 	}
+	keepsFormerWorkloads := previous != nil && l.Includes(Release{EngineVersion: "7"})
 	for _, input := range submit.Request.Entries {
+		if keepsFormerWorkloads && input.Error == "" && !input.IsSuperseded &&
+			previous.Entries[getEntryKey(digest.HashBytes([]byte(input.Path)), input.Settings)].JobID != "" {
+			input.Error = formerWorkloadError
+		}
 		addEntry(input, "")
 	}
 	for index, submission := range submit.Request.Submissions {
@@ -177,6 +185,17 @@ func (l *Ledger) selectBatches(selection api.JobSelection, caller string) (selec
 		return []*batch{b}
 	}
 	return nil
+}
+
+// getJobPaths maps the ID of each current job of batches to the greatest path among its entries.
+func getJobPaths(batches []*batch) map[string]string {
+	paths := map[string]string{}
+	for _, b := range batches {
+		for _, current := range b.Entries {
+			paths[current.JobID] = max(paths[current.JobID], current.Path)
+		}
+	}
+	return paths
 }
 
 // listRejections returns the entries with an error, sorted.

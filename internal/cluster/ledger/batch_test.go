@@ -137,3 +137,24 @@ func TestMigrationKeepsKeysFindingsAndDeclarations(t *testing.T) {
 	}
 	l.requireBatch(successor, l.applyCommand(newManifest("third", map[string]byte{"/a": 3})).Submitted[0].JobID)
 }
+
+func TestModuleRemovesAJobOnlyInEarlierReleases(t *testing.T) {
+	for _, test := range []struct {
+		engineVersion        string
+		isSuperseded, isKept bool
+	}{{"7", false, true}, {"7", true, false}, {"6", false, false}} {
+		l := newTestLedger(t)
+		first, module := newManifest("first", map[string]byte{"/a": 1}), newManifest("second", nil)
+		module.Submit.Request.Entries = []api.Entry{{Path: "/a", IsSuperseded: test.isSuperseded}, {Path: "/module"}}
+		for _, command := range []Command{first, module} {
+			command.Release = OldestRelease
+			command.EngineVersion = test.engineVersion
+			l.Apply(l.Revision+1, command)
+		}
+		list := l.getBatch()
+		hasJob := slices.ContainsFunc(list.Jobs, func(listed api.Job) bool { return listed.ReplacedBy == "" })
+		if hasJob != test.isKept || (len(list.Rejections) == 1) != test.isKept {
+			t.Errorf("%+v: hasJob is %v and the rejections are %v", test, hasJob, list.Rejections)
+		}
+	}
+}

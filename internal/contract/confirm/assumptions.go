@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explain"
+	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -21,7 +22,25 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) explain.Proof {
 		tails[tail.Node] = c.index.describeTail(tail)
 	}
 	rules := assumption.NewRules(c.servers.ListAssumptions()...)
-	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, g.Table.Or(c.refutedCubes...), rules)
+	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, c.getRefutedUnderRules(), rules)
+}
+
+// getRefutedUnderRules returns the union of the refuted cubes that stay refuted under Servers.ListAssumptions. A rule can
+// make an unsynced write take effect, so the discard of such data by recovery then refutes nothing.
+func (c *Confirmer) getRefutedUnderRules() guard.Guard {
+	table, isDiscardable := c.index.graph.Table, map[persistence.Node]bool{}
+	if slices.ContainsFunc(c.servers.ListAssumptions(), func(text string) bool {
+		a, _ := assumption.ParseText(text)
+		return a.Relation == assumption.Before && a.First.Call == "write"
+	}) {
+		for _, change := range slices.Concat(c.index.callChanges...) {
+			isDiscardable[change.node] = change.needsSyncedLength
+		}
+	}
+	return table.Or(slices.DeleteFunc(slices.Clone(c.refutedCubes), func(cube guard.Guard) (needsData bool) {
+		table.VisitLiterals(cube, func(node persistence.Node, isIn bool) { needsData = needsData || isIn && isDiscardable[node] })
+		return needsData
+	})...)
 }
 
 // describeTail attributes tail to the first write that extends it, and its loss to the last truncate that cuts data there.
@@ -51,6 +70,6 @@ func (c *Confirmer) completeRestartAssumptions(suspect Suspect) explain.Proof {
 		failures = append(failures, *leaf.Failure)
 	}
 	damage := assumption.MoveToRestart(finding.NewOperationIndex(table.GetGraph(), suspect.Layer).DescribeEdges(nil, failures))
-	added := suspect.Pairs.CompleteRules(suspect.Guards, table.Or(c.refutedCubes...).Not(), texts)
+	added := suspect.Pairs.CompleteRules(suspect.Guards, c.getRefutedUnderRules().Not(), texts)
 	return explain.Proof{Assumptions: append(added, assumption.NewRules(texts...).ListMissing(damage)...)}
 }

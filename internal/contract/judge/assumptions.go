@@ -6,6 +6,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -43,6 +44,21 @@ func (e *evaluation) addFindings(findings []report.Finding) {
 		}
 		if found.Crash != nil && !slices.ContainsFunc(known.Findings, isCovering) {
 			known.Findings = append(known.Findings, found)
+		}
+	}
+}
+
+// addErrorAssumption adds the order that prevents a rank's error in the class to the finding with the same cause, whose
+// execution may have that error on another path.
+func (e *evaluation) addErrorAssumption() {
+	text := finding.DescribeErrorOrder(e.class.Trace)
+	if text == "" {
+		return
+	}
+	cause, _ := findErrorCause(e.class.Trace)
+	for _, known := range e.readKnowledge().ErrorFindings {
+		if known.Cause == cause {
+			e.Contributions = append(e.Contributions, report.Contribution{FindingID: known.ID, Assumptions: []string{text}})
 		}
 	}
 }
@@ -86,6 +102,9 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 func (p *Progress) encodeSummary() []trace.ScheduleCoverage {
 	summary, recorded := p.Summary, report.Summary{}
 	for _, found := range p.Knowledge.Findings {
+		if p.LacksGraph && finding.IsDiscardedWrite(found) { // Only the contract graph has the states in which that write survives.
+			found.Assumptions = []string{assumption.None}
+		}
 		recorded.Contributions = append(recorded.Contributions, report.Contribution{FindingID: found.ID, Assumptions: found.Assumptions})
 	}
 	if summary.Merge(recorded); len(summary.Contributions)+len(summary.LatentFindings) == 0 {

@@ -68,12 +68,20 @@ type Execution struct {
 	HasFailingPairs bool
 }
 
+// ErrorFinding names the finding of the retained execution that has Cause.
+type ErrorFinding struct {
+	Cause confirm.Cause
+	ID    string
+}
+
 // Knowledge is what the retained executions are known to show. It only grows.
 type Knowledge struct {
 	Causes     []confirm.Cause
 	Executions []Execution
 	// Findings are those of the program in any explored execution. An ID recurs with further assumptions.
 	Findings []report.Finding
+	// ErrorFindings has an element for each of Causes that is the error of a rank.
+	ErrorFindings []ErrorFinding
 	// CallSites are those of Executions that the first execution lacks.
 	CallSites []confirm.CallSite
 	// ExploredFirst lists the values of Item.IsSecondCrash for which Causes has those of the first execution.

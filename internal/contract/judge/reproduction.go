@@ -162,8 +162,14 @@ func (e *evaluation) retainNewBehavior() {
 	}
 	if cause, isFound := findErrorCause(recorded); isFound && !slices.Contains(e.readKnowledge().Causes, cause) {
 		firstCause, _ := findErrorCause(e.selector.GetFirst())
-		e.getKnowledge().Causes, isNew = append(e.getKnowledge().Causes, cause), isNew || cause != firstCause
+		known, retained := e.getKnowledge(), recorded
+		if cause == firstCause {
+			retained = e.selector.GetFirst()
+		}
+		known.Causes, isNew = append(known.Causes, cause), isNew || cause != firstCause
+		known.ErrorFindings = append(slices.Clip(known.ErrorFindings), ErrorFinding{cause, finding.GetErrorRaceID(retained)})
 	}
+	e.addErrorAssumption()
 	if isNew {
 		e.retainExecution(confirm.Plan{})
 		e.isReplaceable = true

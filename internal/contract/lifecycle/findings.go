@@ -22,7 +22,6 @@ func (s *search) addFinding(found report.Finding) {
 		return
 	}
 	s.result.Findings = append(s.result.Findings, found)
-	s.addCoverage("findings of restarts, which count only the state of their witness", 0, found.ID)
 	s.setFailedLayer(task.Layer(found.Layer))
 }
 

@@ -29,8 +29,13 @@ func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
 			if !isReachable[statement] {
 				continue
 			}
-			switch statement.(type) {
+			switch statement := statement.(type) {
 			case *syntax.LoadStmt:
+				for index, local := range statement.To {
+					if loaded := statement.From[index]; loaded.Name != local.Name {
+						definitions = append(definitions, "load "+local.Name+" = "+loaded.Name)
+					}
+				}
 			case *syntax.DefStmt:
 				definitions = append(definitions, formatSyntaxTree(statement, omitsDocumentation, false))
 			default:

@@ -75,6 +75,9 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		}
 	} else {
 		summary.AddCoverage(finding.ListScheduleCoverage(recorded.Execution)...)
+		if recorded.Execution.Index == 0 {
+			configuration.TasksHash = hashTasks(recorded, summary.Coverage)
+		}
 	}
 	summary.Merge(finding.DecodeContractSummary(recorded.Execution))
 	for _, server := range recorded.Servers {
@@ -123,7 +126,7 @@ func formatCalls(recorded *trace.Trace) []byte {
 		switch text := &byProcess[event.Process]; {
 		case event.Op == trace.Send && (!hasCalls || int(event.Process) >= len(recorded.Servers)):
 			senders[event.Message] = event.Process
-		case event.Op == trace.Receive:
+		case event.Op == trace.Receive && (!hasCalls || int(event.Process) >= len(recorded.Servers) && !isInLibraryCall(recorded, event)):
 			if sender, isOfProgram := senders[event.Message]; isOfProgram {
 				*text = fmt.Appendln(*text, event.Op, sender)
 			}
@@ -135,6 +138,11 @@ func formatCalls(recorded *trace.Trace) []byte {
 		}
 	}
 	return slices.Concat(byProcess...)
+}
+
+// isInLibraryCall reports whether event belongs to a call that a library has made for the program.
+func isInLibraryCall(recorded *trace.Trace, event trace.Event) bool {
+	return event.Call != trace.None && recorded.Calls[event.Call].Parent != trace.None
 }
 
 // formatChanges returns the changes and marks of a script, rank by rank, and the number of its syncs and barriers.

@@ -96,6 +96,8 @@ func (u *classUnit) addLifecycleResult(explanation *explain.Explanation, result 
 		if err != nil {
 			return &protocol.TargetError{Message: err.Error()}
 		}
+		const text = "findings of restarts, which count only the state of their witness"
+		u.summary.AddCoverage(report.CoverageEntry{Kind: report.SecondCrashes, Text: text, Items: []string{found.ID}})
 	}
 	for _, damage := range result.Damage {
 		u.extendFinding(explanation, damage)

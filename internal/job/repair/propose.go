@@ -39,6 +39,8 @@ type Defect struct {
 	Requirements []Requirement
 	// Pattern is the untested advice for an ordering for which no sync or barrier is proposed, or empty.
 	Pattern string
+	// NeedsNoCrash means that a rank ends with an error, which no restart can repair.
+	NeedsNoCrash bool
 }
 
 // IsRepairable reports whether an edit of the script may remove found.
@@ -49,7 +51,7 @@ func IsRepairable(found report.Finding) bool {
 // DiagnoseFinding proposes changes to source for found. recorded is the execution that found refers to, and
 // was recorded from source with the insertions applied.
 func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *sourcetext.Script, applied Change) Defect {
-	defect := Defect{ID: found.ID, Title: found.Title}
+	defect := Defect{ID: found.ID, Title: found.Title, NeedsNoCrash: found.Damage == finding.DamageRankError}
 	if !IsRepairable(found) || found.Crash.Restart != nil {
 		return defect
 	}

@@ -27,6 +27,7 @@ const (
 	unsuccessfulNote = "No tested sync helped. "
 	exhaustedAdvice  = unsuccessfulNote + "Make the restart recover from the crash of " +
 		"the witness, or write the new content under temporary names, sync it, and publish it with one rename or with a commit marker."
+	exhaustedRaceAdvice = "No tested barrier helped. The failure needs no crash. Order the racing calls, or handle the error."
 	revealedFindingNote = "With this change the finding was gone, but another one appeared: %s."
 	inconclusiveNote    = "With this change no state failed for this cause, but some states were unexplorable."
 )
@@ -114,6 +115,11 @@ func FindAdvice(ids []string, trials []Trial) (advice map[string]report.Advice, 
 					}
 				}
 			}
+		}
+	}
+	for id, given := range advice {
+		if target, _ := findDefect(trials[0], id); target.NeedsNoCrash && given.Fix == exhaustedAdvice {
+			advice[id] = report.Advice{Fix: exhaustedRaceAdvice}
 		}
 	}
 	if s.next != nil && len(trials) <= maximumTrialCount {

@@ -3,6 +3,7 @@ package assumption
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +14,18 @@ const (
 	alternativeLimit = 1 << 16
 	// anyValue stands for the text of a wildcard in an expansion. Only a wildcard matches it.
 	anyValue = "\x00*"
+	// anyNumberValue stands for the text of AnyNumber in an expansion. Only that and a wildcard match it.
+	anyNumberValue = "\x00#"
 )
+
+const (
+	// AnyNumber is the pattern of a number, a date, a time, a hash or a UUID.
+	AnyNumber = "{#}"
+	// EmptyText is the pattern that matches only the empty text, whereas the empty pattern matches everything.
+	EmptyText = "{}"
+)
+
+var anyNumberExpression = regexp.MustCompile(`^(\d+([.:-]\d+)*|[0-9a-f]{8,}(-[0-9a-f]{4,})*|\x00#)$`)
 
 var literalEscaper = strings.NewReplacer("*", "{*}", "{", "{{}")
 
@@ -23,7 +35,7 @@ func EscapeLiteral(literal string) string { return literalEscaper.Replace(litera
 // pattern is a sequence of parts, each with its sorted alternatives. A nil part matches any text without a slash.
 type pattern [][]string
 
-// parsePattern reads literal text, *, and braces with values and ranges, as in {a,b}, {0..63} and {0..8192..4096}.
+// parsePattern reads literal text, *, AnyNumber, and braces with values and ranges, as in {a,b}, {0..63} and {0..8192..4096}.
 func parsePattern(text string) (parsed pattern, err error) {
 	for rest := text; rest != ""; {
 		switch length := strings.IndexAny(rest+"*", "*{"); {
@@ -31,6 +43,8 @@ func parsePattern(text string) (parsed pattern, err error) {
 			parsed, rest = append(parsed, []string{rest[:length]}), rest[length:]
 		case rest[0] == '*':
 			parsed, rest = append(parsed, nil), rest[1:]
+		case strings.HasPrefix(rest, AnyNumber):
+			parsed, rest = append(parsed, []string{anyNumberValue}), rest[len(AnyNumber):]
 		default:
 			items, after, isClosed := strings.Cut(rest[1:], "}")
 			if !isClosed {
@@ -81,6 +95,10 @@ func (p pattern) matchesText(text string) bool {
 				continue
 			}
 			for end := start; isReached[start] && end <= len(text); end++ {
+				if part[0] == anyNumberValue {
+					next[end] = next[end] || anyNumberExpression.MatchString(text[start:end])
+					continue
+				}
 				index, isFound := slices.BinarySearch(part, text[start:end])
 				if index == len(part) || !strings.HasPrefix(part[index], text[start:end]) {
 					break

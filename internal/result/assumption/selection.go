@@ -1,6 +1,7 @@
 package assumption
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -78,7 +79,7 @@ func CopyRestartRules(texts []string, operations []Operation) []string {
 func (o *Operation) setValues(values Operation) {
 	for index, field := range o.listPatterns() {
 		if *field != "" {
-			*field = EscapeLiteral(*values.listPatterns()[index])
+			*field = cmp.Or(EscapeLiteral(*values.listPatterns()[index]), EmptyText)
 		}
 	}
 }

@@ -39,7 +39,8 @@ func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Exa
 		names, _ := renames.listNames(t, g.GetEvent(node))
 		isDamaged := slices.Contains(names, failure.File) && (repair == nil || call.Rank == deadline.Rank) || repair != nil && isSyncOf(repair, call)
 		isRelated := call.FileID == deadline.FileID || slices.ContainsFunc(names, func(name string) bool {
-			return isChecked(name) || GetPathPattern(path.Base(name)) == "*" && isChecked(path.Dir(name)) // The check computes such a name.
+			return isChecked(name) || GetPathPattern(name) == GetPathPattern(failure.File) ||
+				GetPathPattern(path.Base(name)) == "*" && isChecked(path.Dir(name)) // The check computes such a name.
 		})
 		if isDamaged || missing == NoNode && isRelated && (failure.File == "" || !IsFileCertain(failure)) {
 			if cause = (Cause{report.Durability, node, present}); g.IsPersist(present) {
@@ -51,6 +52,31 @@ func attributeToDiscardedWrite(g *persistence.Graph, failure task.Failure, x Exa
 		}
 	}
 	return cause
+}
+
+// FindDiscardedWrite returns the cause of x if that is an unsynced append which recovery discards.
+func FindDiscardedWrite(g *persistence.Graph, failure task.Failure, x Example) (cause Cause, isFound bool) {
+	cause = attributeToDiscardedWrite(g, failure, x)
+	return cause, cause != x.Cause
+}
+
+// IsDiscardedWrite reports whether the witness of found lacks a completed write although no server loses power.
+func IsDiscardedWrite(found report.Finding) bool {
+	if len(found.CrashedServers) > 0 || len(found.Orderings) == 0 {
+		return false
+	}
+	o := found.Orderings[0]
+	return o.Kind != report.Atomicity && o.First.Call == "write" && o.First.Event < o.Second.Event
+}
+
+// HasContractProof reports whether the call of node is in the run of a script whose contract graphs the job evaluates.
+func HasContractProof(g *persistence.Graph, node persistence.Node) bool {
+	t, call := g.Trace, GetCall(g, task.Application, node)
+	if t.Workload.ExecutionLimit == 1 || !sourcetext.IsRecordingOfRun(t) || !hasSourceLine(t, call) {
+		return false
+	}
+	frames := t.Sites[call.Site].ListFrames()
+	return frames[len(frames)-1].Function == "run"
 }
 
 // findLaterWrite returns the last data node in crash of a later write to the file of call from another line, or NoNode.
@@ -97,14 +123,17 @@ func listUnsyncedAppends(g *persistence.Graph, crash persistence.Set) (nodes []p
 // textPlaceholder matches a field of a format that can stand for more than a number.
 var textPlaceholder = regexp.MustCompile(`%s|\{\w*\}`)
 
-// newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers.
+// newCheckedPathTest returns the test of whether a string literal of the check has the base name of a path, apart from numbers,
+// or several literals can be concatenated to it.
 func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
 	isPattern := map[string]bool{}
 	var templates []string
+	fragments := []string{`\*`}
 	for _, literal := range sourcetext.ParseWorkload(t.Workload).ListReachableStrings("check") {
 		format := strings.ReplaceAll(path.Base(literal), "%d", "*")
 		pattern := GetPathPattern(textPlaceholder.ReplaceAllString(format, "*"))
 		isPattern[pattern], isPattern[pattern+"*"] = true, true
+		fragments = append(fragments, regexp.QuoteMeta(strings.ToValidUTF8(pattern, "")))
 		if parts := textPlaceholder.Split(format, -1); len(parts) > 1 && strings.Trim(pattern, "*.") != "" {
 			for index, part := range parts {
 				parts[index] = regexp.QuoteMeta(GetPathPattern(part)) // path.Match has the same escape character.
@@ -112,9 +141,10 @@ func newCheckedPathTest(t *trace.Trace) func(filePath string) bool {
 			templates = append(templates, strings.Join(parts, "*"))
 		}
 	}
+	concatenation, err := regexp.Compile("^(?:" + strings.Join(sortDistinct(fragments), "|") + "){2,}$")
 	return func(filePath string) bool {
 		name := GetPathPattern(path.Base(filePath))
-		return isPattern[name] || slices.ContainsFunc(templates, func(template string) bool {
+		return isPattern[name] || err == nil && concatenation.MatchString(name) || slices.ContainsFunc(templates, func(template string) bool {
 			isMatch, _ := path.Match(template, name)
 			return isMatch
 		})

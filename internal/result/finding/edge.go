@@ -3,7 +3,6 @@ package finding
 import (
 	"cmp"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -186,12 +185,6 @@ func (x *OperationIndex) HasEdge(required []persistence.Node, trigger persistenc
 	return !slices.ContainsFunc(required, func(node persistence.Node) bool { return !x.graph.Precedes(node, trigger) })
 }
 
-// Dates, times, durations and process IDs differ between two runs of a program.
-var (
-	volatilePathPart  = regexp.MustCompile(`\d{4}-\d\d-\d\d|\d{5,}`)
-	volatileLabelPart = regexp.MustCompile(`\d+([.:-]\d+)+|\d{5,}`)
-)
-
 // describeOperation returns the description of o without its offset, ordinal and server.
 func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 	s, description := o.side, assumption.Operation{Call: assumption.EscapeLiteral(o.Kind.call), Phase: o.Kind.phase}
@@ -206,15 +199,16 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 			description.ClientCall = assumption.EscapeLiteral(s.Call)
 		}
 	case x.layer == task.Filesystem:
+	case s.Call == "mark" && s.Path == "":
+		description.Path = assumption.EmptyText
 	case x.isScript:
 		description.Path = assumption.EscapeLiteral(cmp.Or(s.getNewPath(), s.Path))
 	case s.Call == "mark":
-		description.Path = volatileLabelPart.ReplaceAllString(assumption.EscapeLiteral(s.Path), "*")
+		description.Path = getStableLabel(s.Path)
 	default:
 		name := cmp.Or(s.getNewPath(), s.Path)
 		if x.publishedPaths[name] == "" {
-			published := assumption.EscapeLiteral(s.getPublishedPath(x.graph.Trace))
-			x.publishedPaths[name] = volatilePathPart.ReplaceAllString(published, "*")
+			x.publishedPaths[name] = GetStablePath(s.getPublishedPath(x.graph.Trace))
 		}
 		description.Path = x.publishedPaths[name]
 	}

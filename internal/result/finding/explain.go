@@ -198,9 +198,24 @@ func (s *shrinker) findRepairingNode() []persistence.Node {
 	// With many ranks, the scan can miss the short interval around a barrier that separates the failures of two steps.
 	if index := s.findBarrierEnd(nodes); index >= 0 && !fails(index) {
 		nodes = nodes[:index+1]
+	} else if index := s.findRepetition(nodes) - 1; index >= 0 && !fails(index) {
+		nodes = nodes[:index+1]
 	}
 	index := findFirstPass(len(nodes), fails)
 	return nodes[index:min(index+1, len(nodes))]
+}
+
+// findRepetition returns the index of the first of nodes at which the rank of the witness's latest call repeats that line, or -1.
+func (s *shrinker) findRepetition(nodes []persistence.Node) int {
+	t, latest := s.graph.Trace, slices.Max(append(slices.Collect(s.witness.GetNodes()), NoNode))
+	if latest == NoNode {
+		return -1
+	}
+	last := getEventCall(t, s.graph.GetEvent(latest))
+	return slices.IndexFunc(nodes, func(node persistence.Node) bool {
+		call := getEventCall(t, s.graph.GetEvent(node))
+		return last != nil && call != nil && call.Begin > last.Begin && call.Rank == last.Rank && call.Site == last.Site
+	})
 }
 
 // findBarrierEnd returns the index of the first of nodes that is the return of a barrier after the witness, or -1.

@@ -48,9 +48,7 @@ func getIdentity(g *persistence.Graph, failure task.Failure, cause Cause) identi
 	}
 	o, prefix := resolveCause(g, failure.Layer, cause), []string{string(failure.Layer), failure.Damage}
 	if racing := findFaultyRacingCall(g.Trace, failure); racing != nil {
-		result := identifyCall(g.Trace, ordering{}, prefix, earlyRole, racing)
-		result.id = bindScope(result.id, []string{formatRaceSide(g.Trace)})
-		return result
+		return identifyErrorRace(g.Trace, racing)
 	}
 	if failure.Layer == task.Application {
 		result := identifyApplicationCause(g, o, prefix)

@@ -39,6 +39,8 @@ type Configuration struct {
 	// and marks, and of restart without syncs.
 	SyncCount   int    `json:"sync_count,omitempty"`
 	ChangesHash string `json:"changes_hash,omitempty"`
+	// TasksHash is that of the calls of a traced program with concurrent tasks, without their order, offsets and data.
+	TasksHash string `json:"tasks_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.
 	RankCount int `json:"rank_count,omitempty"`
 	// IsScript is whether the workload is a script's run, whose recording omits no file.
@@ -67,6 +69,7 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
 		SyncCount:            max(a.SyncCount, b.SyncCount),
 		ChangesHash:          max(a.ChangesHash, b.ChangesHash),
+		TasksHash:            max(a.TasksHash, b.TasksHash),
 		RankCount:            max(a.RankCount, b.RankCount),
 		UnsynchronizedHash:   max(a.UnsynchronizedHash, b.UnsynchronizedHash),
 		IsScript:             a.IsScript || b.IsScript,

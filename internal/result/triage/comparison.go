@@ -81,9 +81,14 @@ func classifyFinding(finding report.Finding, current report.Summary, baseline []
 func isKnownFrom(finding report.Finding, configuration report.Configuration, earlier report.Summary) bool {
 	isSameJob := hasSameCode(configuration, earlier.Configuration) && hasSameSettings(configuration, earlier.Configuration)
 	hasSameID := func(other report.Finding) bool { return other.ID == finding.ID }
+	hasSameCalls := func(other report.Finding) bool {
+		return hasSameID(other) && assumption.NewRules(assumption.ListCalls(other.Assumptions)...).ImpliesAll(assumption.ListCalls(finding.Assumptions))
+	}
 	switch {
 	case isSameJob && configuration.Target == earlier.Configuration.Target && configuration.IsScript && slices.ContainsFunc(earlier.Findings, hasSameID):
 		return true // Another seed can select other executions, and so other assumptions, but adds no bug.
+	case isSameTracedProgram(configuration, earlier.Configuration) && slices.ContainsFunc(earlier.Findings, hasSameCalls):
+		return true // Its relations and offsets describe only the orders in which the tasks have run.
 	case isCovered(finding, earlier.Findings):
 		return true
 	}
@@ -94,6 +99,10 @@ func isKnownFrom(finding report.Finding, configuration report.Configuration, ear
 		return hasSameTexts(other, finding) || !isEditedScript && !hasAssumptions(other) && hasSameFiles(other, finding) &&
 			(len(other.Assumptions) == 0 || len(assumption.NewRules(other.Assumptions...).ListMissing(orderings)) == 0)
 	})
+}
+
+func isSameTracedProgram(a, b report.Configuration) bool {
+	return a.TasksHash != "" && a.TasksHash == b.TasksHash && a.AssertionHash == b.AssertionHash && hasSameSettings(a, b)
 }
 
 // isKnownBugOfBuild reports whether the orderings of the findings of baseline at the code site of finding prevent it too.

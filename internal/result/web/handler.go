@@ -168,6 +168,11 @@ func (h handler) getBatchView(request *http.Request) (any, error) {
 		view.Jobs = append(view.Jobs, viewBuilder{}.newJobRow(0, api.NewRejectedJob(rejection.Path, rejection.Error)))
 	}
 	batches, err := h.source.ListBatches(ctx)
+	for _, own := range batches {
+		if len(list.Jobs) == 0 && own.Name == selections[0].Batch && own.Developer == selections[0].Developer { // It has only rejections.
+			view.Name, view.Developer, view.SubmittedAt = own.Name, own.Developer, own.SubmittedAt
+		}
+	}
 	for _, other := range batches {
 		if other.Name != "" && other.SubmittedAt.Before(view.SubmittedAt) {
 			view.EarlierBatches = append(view.EarlierBatches, api.JobSelection{Developer: other.Developer, Batch: other.Name})
@@ -221,7 +226,17 @@ func (h handler) getJobView(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch, err := h.compareJobs(request.Context(), []report.Report{current.Report}, parseBaseline(request.URL.Query(), current.Developer))
+	reports, baseline := []report.Report{current.Report}, parseBaseline(request.URL.Query(), current.Developer)
+	if baseline.Batch != "" { // A mark depends on all jobs of both batches.
+		list, err := h.listJobs(request.Context(), api.JobQuery{JobSelection: api.JobSelection{Developer: current.Developer, Batch: current.Batch}})
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, listCurrentReports(slices.DeleteFunc(list.Jobs, func(other api.Job) bool {
+			return other.Report.JobID == current.Report.JobID || other.Report.JobID == current.ReplacedBy
+		}))...)
+	}
+	batch, err := h.compareJobs(request.Context(), reports, baseline)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: The coverage names a finding ID that no finding has
 # requires: python3
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `replay` reports an intact file as missing
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }

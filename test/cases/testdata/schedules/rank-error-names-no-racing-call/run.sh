@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The finding of a failed `read_file` does not name the racing call
-# known-bug
 # Exits with 1 while the bug shows, 0 if the product is right, and 2 if the set-up or the control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
