@@ -20,6 +20,12 @@ func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, err
 	list := l.listJobs(selected, query)
 	batches := l.selectBatches(query.JobSelection, developer)
 	list.Rejections = listRejections(batches...)
+	if len(list.Jobs) > 0 {
+		paths := getJobPaths(batches)
+		for index := range list.Jobs {
+			list.Jobs[index].Path = paths[list.Jobs[index].Report.JobID]
+		}
+	}
 	list.HasNewManifest = slices.ContainsFunc(batches, func(b *batch) bool { return b.Revision > query.ChangedAfter })
 	return list, nil
 }
@@ -104,8 +110,11 @@ func (l *Ledger) ListBatches() []api.Batch {
 		}
 		batches[index].JobCounts[record.Status]++
 		batches[index].Label = record.Label
+		jobReport := report.Report{Status: record.Status, Summary: record.Summary}
+		if jobReport.HasLimits() {
+			batches[index].LimitedJobCount++
+		}
 		if record.Status == report.Complete {
-			jobReport := report.Report{Status: record.Status, Summary: record.Summary}
 			batches[index].VerdictCounts[jobReport.GetVerdict()]++
 		}
 		if len(record.Summary.Findings) > 0 {
@@ -124,6 +133,7 @@ func (l *Ledger) ListBatches() []api.Batch {
 				api.Batch{Name: b.Name, Developer: b.Developer, SubmittedAt: b.SubmittedAt, JobCounts: map[report.Status]int{}})
 		}
 		batches[index].JobCounts[report.Error] += rejectionCount
+		batches[index].LimitedJobCount += rejectionCount
 	}
 	slices.Reverse(batches)
 	slices.SortStableFunc(batches, func(a, b api.Batch) int { return b.SubmittedAt.Compare(a.SubmittedAt) })

@@ -58,6 +58,9 @@ func DescribeJob(jobReport report.Report) string {
 	case jobReport.Status != report.Complete && jobReport.Statistics.SuiteWorkloadCount > 0:
 		processed, workloadCount := jobReport.GetProgress()
 		parts = append(parts, fmt.Sprintf("%s of %s workloads processed", FormatCount(processed), FormatCount(workloadCount)))
+	case jobReport.Status != report.Complete && states.Validate() == nil:
+		// Further executions, restarts and tests of fixes can remain.
+		parts = append(parts, total+" crash states processed so far")
 	case jobReport.Status != report.Complete:
 		parts = append(parts, fmt.Sprintf("%s of %s crash states processed", FormatShare(states.GetReportedCount(), states.Total), total))
 	case !states.Failed.IsZero():

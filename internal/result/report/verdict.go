@@ -61,3 +61,8 @@ func (s *Summary) DescribeBound() string {
 	}
 	return strings.Join(texts, ", ")
 }
+
+// HasLimits reports whether the job has ended without a verdict for some state.
+func (r Report) HasLimits() bool {
+	return r.Status.IsFinal() && (r.Status != Complete || len(r.Unexplorable) > 0 || r.GetVerdict() == VerdictUnknown)
+}

@@ -66,6 +66,7 @@ type jobRow struct {
 	Key     string   `json:"key"`
 	ID      string   `json:"id"`
 	Name    string   `json:"name"`
+	Path    string   `json:"path,omitempty"`
 	State   jobState `json:"state"`
 	Summary string   `json:"summary"`
 	// Progress is the fraction of the states that have been processed.
@@ -106,6 +107,9 @@ func (b viewBuilder) listLimits(jobReport report.Report) (limits []string) {
 	for _, entry := range jobReport.Unexplorable {
 		limits = append(limits, "unexplorable: "+render.DescribeUnexplorable(entry))
 	}
+	if len(limits) == 0 && jobReport.HasLimits() {
+		limits = []string{"the job's coverage says what was not judged"}
+	}
 	return limits
 }
 
@@ -113,7 +117,7 @@ func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
 	jobReport := current.Report
 	row := jobRow{
 		Key: jobReport.JobID, ID: jobReport.JobID, Name: jobReport.Name, State: b.getJobState(current), Summary: render.DescribeJob(jobReport),
-		Progress: render.GetFraction(jobReport.GetProgress()), Limits: b.listLimits(jobReport),
+		Progress: render.GetFraction(jobReport.GetProgress()), Limits: b.listLimits(jobReport), Path: current.Path,
 	}
 	if b.isFile {
 		row.Key = strconv.Itoa(index)
@@ -131,12 +135,13 @@ func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
 	view.BaselineName, view.Labels = b.batch.BaselineName, b.batch.ListLabels()
 	var currentKeys []string // The keys of b.batch.Reports.
 	for index, current := range jobs {
+		isRejected := current.Report.JobID == ""
 		if index == 0 {
 			view.Name, view.Developer, view.SubmittedAt = current.Batch, current.Developer, current.SubmittedAt
-		} else if current.Batch != view.Name || current.Developer != view.Developer {
+		} else if !isRejected && (current.Batch != view.Name || current.Developer != view.Developer) {
 			view.Name, view.Developer = "", ""
 		}
-		if current.SubmittedAt.Before(view.SubmittedAt) {
+		if !isRejected && current.SubmittedAt.Before(view.SubmittedAt) {
 			view.SubmittedAt = current.SubmittedAt
 		}
 		row := b.newJobRow(index, current)

@@ -49,7 +49,7 @@ func TestLivePage(t *testing.T) {
 	server := httptest.NewServer(NewHandler(source))
 	defer server.Close()
 	for _, test := range []func(browser.Browser, *testSource){
-		testWorkers, testJobCounts, testFilterAndReturn, testCauses, testRefreshKeepsFocus, testOutage, testNarrowScreen,
+		testWorkers, testJobCounts, testFilterAndReturn, testCauses, testRefreshKeepsFocus, testUnusualJobs, testOutage, testNarrowScreen,
 	} {
 		b.OpenPage(server.URL)
 		test(b, source)
@@ -126,6 +126,22 @@ func testRefreshKeepsFocus(b browser.Browser, source *testSource) {
 	source.mutex.Unlock()
 	source.addJobs(4, 1, report.Complete, report.Summary{})
 	b.WaitForText("2 jobs (and 1 replaced): 1 queued, 1 passed")
+}
+
+func testUnusualJobs(b browser.Browser, source *testSource) {
+	source.addJobs(5, 3, report.Complete, report.Summary{})
+	source.mutex.Lock()
+	jobs := source.jobs[len(source.jobs)-3:]
+	jobs[0].Report.Name, jobs[0].ReplacedBy = "run#1\u202e", api.Removed
+	jobs[1].Report.Name, jobs[1].Path = "save", "/ocean/save.star"
+	jobs[2].Report.Name, jobs[2].Path = "save", "/ice/save.star"
+	source.mutex.Unlock()
+	b.ClickText("day 5")
+	b.WaitForText("/ocean/save.star", "/ice/save.star")
+	b.ClickText(`run#1\u202e`)
+	b.WaitForText("removed from its batch")
+	b.EnterText("Go to", "other#1")
+	b.WaitForText("other#1")
 }
 
 func testOutage(b browser.Browser, source *testSource) {

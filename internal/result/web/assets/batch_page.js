@@ -99,19 +99,26 @@ function formatJobCount(jobs) {
   return formatQuantity(jobs.length - replacedCount, 'job') + (replacedCount > 0 ? ` (and ${replacedCount} replaced)` : '');
 }
 
-/** @param {JobRow[]} jobs */
-function createJobSection(jobs) {
+/** @type {(jobs: JobRow[], causes: CauseView[]) => Child} */
+function createJobSection(jobs, causes) {
+  const nameCounts = countByKey(jobs, job => ' ' + job.name);
   const selected = getParameter('show'), query = getParameter('filter');
   const matches = jobs.filter(job => {
     const selections = listSelections(job);
+    // The row of a cause shows the ID of one of its findings.
+    const shownIDs = causes.filter(cause => job.cause_ids?.includes(cause.cause_id)).map(cause => cause.id);
     return (!selected || selections.includes(selected)) &&
-      matchesQuery(query, [job.name, job.id, selections, job.finding_ids, job.cause_ids, job.changes, job.limits].flat());
+      matchesQuery(query, [job.name, job.path, job.id, selections, shownIDs, job.finding_ids, job.cause_ids, job.changes, job.limits].flat());
   }).sort((a, b) => JOB_STATES.indexOf(a.state) - JOB_STATES.indexOf(b.state));
   return createElement('section', {id: 'jobs'},
     createElement('h2', {}, (matches.length < jobs.length ? `${matches.length} of ` : '') + formatJobCount(jobs)),
-    createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, state, mark, reason or ID'),
+    createSelectionButtons(jobs), createSearchInput('filter', 'Filter by name, path, state, mark, reason or ID'),
     createTable(['State', 'Job', 'Result'], matches.map(job => ({key: job.key || job.name + job.limits, cells: [
-      [createBadge(job.state), job.changes?.map(createBadge)], job.key ? createLink(addBaseline({job: job.key}), job.name) : job.name,
+      [createBadge(job.state), job.changes?.map(createBadge)],
+      [
+        job.key ? createLink(addBaseline({job: job.key}), job.name) : job.name,
+        nameCounts[' ' + job.name] > 1 && job.path && createNote(job.path),
+      ],
       [createJobResult(job), job.limits?.map(limit => createNote(limit))],
     ]}))));
 }
@@ -143,7 +150,7 @@ function renderBatch(view) {
     createElement('p', {key: 'summary'}, createProgressBar(counts), `${formatJobCount(jobs)}: ${summary}`),
     createElement('div', {className: 'toolbar', key: 'tools'},
       !isFile && createBaselineSelector(view), view.causes && createShortcuts(jobs)),
-    view.causes && createCauseTable(view.causes), createJobSection(jobs));
+    view.causes && createCauseTable(view.causes), createJobSection(jobs, view.causes ?? []));
 }
 
 /** @returns {Page<BatchView>} */

@@ -23,11 +23,13 @@ function createFilteredTable(name, headings, items, listTexts, createRow) {
 }
 
 /** @param {Batch} batch */
-function createBatchRow({name, developer, submitted_at, job_counts, verdict_counts, failed_job_count, label}) {
+function createBatchRow({name, developer, submitted_at, job_counts, verdict_counts, failed_job_count, limited_job_count, label}) {
   /** @type {Record<string, number>} */
   const counts = {...job_counts, ...verdict_counts, complete: 0, unexplorable: verdict_counts?.unknown};
-  const summary = JOB_STATES.filter(state => counts[state])
-    .map(state => `${counts[state]} ${state === 'unexplorable' ? NOT_FULLY_JUDGED : state}`).join(', ');
+  // A failed or cancelled job can be among those too.
+  const limitedCount = limited_job_count ?? counts.unexplorable;
+  const summary = JOB_STATES.filter(state => counts[state] && state !== 'unexplorable').map(state => `${counts[state]} ${state}`)
+    .concat(limitedCount ? [`${limitedCount} ${NOT_FULLY_JUDGED}`] : []).join(', ');
   return {
     key: JSON.stringify([developer, name]),
     cells: [

@@ -1,7 +1,19 @@
 // Builds and updates elements. Data reaches the document only as text nodes, never as markup.
 
+/**
+ * Escapes the characters that are not graphic, apart from newlines and tabs, because some of them reorder or hide text.
+ * @param {string} text
+ */
+function escapeText(text) {
+  return text.replace(/(?![\n\t])[\p{C}\p{Zl}\p{Zp}]/gu, character => {
+    const digits = character.codePointAt(0).toString(16);
+    return digits.length > 4 ? '\\U' + digits.padStart(8, '0') : '\\u' + digits.padStart(4, '0');
+  });
+}
+
 /** @type {(child: Child) => (Node | string)[]} */
-const flattenChildren = child => Array.isArray(child) ? child.flatMap(flattenChildren) : child ? [child] : [];
+const flattenChildren = child =>
+  Array.isArray(child) ? child.flatMap(flattenChildren) : child ? [typeof child === 'string' ? escapeText(child) : child] : [];
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag

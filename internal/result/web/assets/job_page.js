@@ -1,6 +1,8 @@
 // One job, and one of its findings with its timeline.
 
 const MAXIMUM_LOST_ROWS = 12;
+// The values of JobView.replaced_by that are no job IDs.
+const STATES_WITHOUT_SUCCESSOR = new Map([['removed', ' · removed from its batch'], ['unlisted', ' · not yet listed in its batch']]);
 
 /** @param {Crash} crash */
 function createLostTable(crash) {
@@ -89,7 +91,8 @@ function renderJob(job, finding) {
     createElement('p', {}, createJobResult(job)),
     createNote(job.id && `Job ${job.id} · `, createLink(getLastBatchRoute(job), batchName),
       job.submitted_at && ` · submitted ${formatTime(job.submitted_at)} by ${job.developer}`,
-      job.replaced_by && [' · replaced by ', createLink({job: job.replaced_by}, 'a later submission')]),
+      job.replaced_by &&
+        (STATES_WITHOUT_SUCCESSOR.get(job.replaced_by) ?? [' · replaced by ', createLink({job: job.replaced_by}, 'a later submission')])),
     createFieldList(job.fields ?? []),
     job.findings?.some(other => other !== finding) && createFindingList(job, finding),
     finding && createFindingSection(job, finding),

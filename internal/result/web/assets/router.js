@@ -66,10 +66,12 @@ function savePosition() {
 
 function restorePosition() {
   /** @type {{top?: number, openIDs?: string[], focusIndex?: number}} */
-  const {top = 0, openIDs = [], focusIndex = -1} = JSON.parse(sessionStorage.getItem(getPositionKey()) ?? '{}');
+  const {top, openIDs = [], focusIndex = -1} = JSON.parse(sessionStorage.getItem(getPositionKey()) ?? '{}');
   for (const id of openIDs) document.getElementById(id)?.setAttribute('open', '');
   content.querySelectorAll('a')[focusIndex]?.focus({preventScroll: true});
-  scrollTo({top});
+  const finding = top === undefined && getParameter('finding') && content.querySelector('.finding');
+  if (finding) finding.scrollIntoView();
+  else scrollTo({top: top ?? 0});
 }
 
 /**
@@ -111,7 +113,7 @@ function createNavigationForm() {
   return createElement('form', {onsubmit: event => {
     event.preventDefault();
     const text = input.value.trim();
-    if (text) location.hash = text.split('#')[1] ?? String(new URLSearchParams({search: text}));
+    if (text) location.hash = text.match(/^(?:https?:\/\/[^#]*)?#(.*=.*)$/)?.[1] ?? String(new URLSearchParams({search: text}));
     input.value = '';
   }}, input);
 }

@@ -303,7 +303,10 @@ class Timeline {
 
   /** @param {string} kind @param {number} x @param {number} y */
   drawOrderingLabel(kind, x, y) {
-    const text = {order: 'must persist before', durability: 'must persist before this returns', atomicity: 'both or neither'}[kind] ?? kind;
+    const text = {
+      order: 'must persist before', durability: 'must persist before this returns', atomicity: 'both or neither',
+      content: 'leaves content that the check rejects', race: 'must return before',
+    }[kind] ?? kind;
     if (x < LABEL_WIDTH || x > this.width) return;
     this.context.font = 'bold 12px system-ui, sans-serif';
     const width = this.context.measureText(text).width + 10;

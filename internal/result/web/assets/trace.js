@@ -53,7 +53,7 @@ class Crash {
       this.lostCounts.set(range.event, (this.lostCounts.get(range.event) ?? 0) + range.count);
     }
     this.orderings = (view.orderings ?? []).map(ordering =>
-      ({kind: ordering.kind, first: trace.events[ordering.first.event], second: trace.events[ordering.second.event]}));
+      ({kind: getOrderingKind(ordering, view), first: trace.events[ordering.first.event], second: trace.events[ordering.second.event]}));
     this.sides = this.orderings.flatMap(ordering => [ordering.first, ordering.second]).filter(Boolean);
     this.sideCalls = new Set(this.sides.map(event => event.call).filter(call => call !== NONE));
   }
@@ -107,4 +107,13 @@ class Crash {
   listLostEvents() {
     return [...this.lostCounts.keys()].sort((a, b) => a - b).map(index => this.trace.events[index]);
   }
+}
+
+/**
+ * Returns the kind of ordering, or 'content' or 'race' where the text of the cause says that nothing is lost.
+ * @type {(ordering: CrashView['orderings'][number], view: CrashView) => string}
+ */
+function getOrderingKind({kind, is_content_wrong, first, second}, view) {
+  if (is_content_wrong) return 'content';
+  return kind === 'order' && !first.server && !second.server && !view.crash.lost?.length ? 'race' : kind;
 }

@@ -14,7 +14,7 @@ interface Field { label: string; text: string }
 interface BatchName { batch: string; developer: string }
 interface Batch {
   name: string; developer: string; submitted_at: string; label?: string;
-  job_counts: Record<string, number>; verdict_counts?: Record<string, number>; failed_job_count: number;
+  job_counts: Record<string, number>; verdict_counts?: Record<string, number>; failed_job_count: number; limited_job_count?: number;
 }
 interface StorageNode { address: string; state: string; blobs: {missing_count: number; error?: string} }
 interface WorkerView {
@@ -42,7 +42,7 @@ interface CauseView {
 }
 
 interface JobRow {
-  key: string; id: string; name: string; state: string; summary: string; progress: number;
+  key: string; id: string; name: string; path?: string; state: string; summary: string; progress: number;
   finding_ids: string[] | null; cause_ids: string[] | null; changes: string[] | null; limits: string[] | null;
 }
 interface BatchView {
@@ -50,9 +50,10 @@ interface BatchView {
   earlier_batches: BatchName[] | null; causes: CauseView[] | null; jobs: JobRow[] | null;
 }
 
+interface OrderingSide { event: number; server?: string }
 interface CrashView {
   crash: {cut: number[]; lost: {event: number; count: number}[]; restart?: {scenario: string; crash?: object}};
-  orderings: {kind: string; first: {event: number}; second: {event: number}}[] | null;
+  orderings: {kind: string; is_content_wrong?: boolean; first: OrderingSide; second: OrderingSide}[] | null;
 }
 interface FindingView {
   id: string; title: string; location: string; tags: string[]; fields: Field[]; history: CauseHistory | null;
