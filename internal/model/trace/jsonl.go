@@ -49,6 +49,8 @@ type jsonEvent struct {
 	ConcurrentCount int32   `json:"concurrent_count"`
 	Handle          int32   `json:"handle"`
 	Source          *Site   `json:"source"`
+	// Timestamp is ignored.
+	Timestamp any `json:"timestamp"`
 }
 
 // jsonMessage holds the lines of a message's send and receive, or 0.
@@ -111,6 +113,13 @@ func (p *jsonParser) parseLines(input io.Reader) error {
 	return nil
 }
 
+// rejectUnknownFields is for the lines in which the default of a misspelled field makes more data durable.
+func rejectUnknownFields(text []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}
+
 // unmarshalLine is json.Unmarshal with errors that name JSON fields instead of Go types.
 func unmarshalLine(text []byte, value any) error {
 	err := json.Unmarshal(text, value)
@@ -137,6 +146,9 @@ func (p *jsonParser) parseHeader(text []byte) error {
 	}
 	if header.Version != jsonVersion {
 		return fmt.Errorf("\"version\" is %d, and this build reads version %d", header.Version, jsonVersion)
+	}
+	if err := rejectUnknownFields(text, &header); err != nil {
+		return err
 	}
 	for _, listed := range header.Servers {
 		server := Server{Name: listed.Name, Model: DefaultModel, SectorSize: PageSize}
@@ -188,8 +200,8 @@ func (line *jsonEvent) convertFields(op Op) (event Event, missing []string) {
 	case Truncate:
 		event.Offset = requireField(&missing, "size", line.Size)
 	case Fsync, Fdatasync:
-		if line.Length != nil {
-			event.Offset, event.Length = requireField(&missing, "offset", line.Offset), *line.Length
+		if line.Offset != nil || line.Length != nil {
+			event.Offset, event.Length = requireField(&missing, "offset", line.Offset), requireField(&missing, "length", line.Length)
 		}
 	case Symlink:
 		event.Name = requireField(&missing, "target", line.Target)
@@ -218,10 +230,21 @@ func (p *jsonParser) parseEvent(text []byte) error {
 		}
 		return fmt.Errorf("op %.60q is not one of %s, %v", *line.Op, strings.Join(names, ", "), Symlink)
 	}
+	if op.IsSync() {
+		if err := rejectUnknownFields(text, &line); err != nil {
+			return err
+		}
+	}
 	event, missing := line.convertFields(op)
 	switch {
 	case len(missing) > 0:
 		return fmt.Errorf("%v lacks the field %q", op, missing[0])
+	case op.IsSync() && (line.Size != nil || line.Data != nil):
+		return fmt.Errorf("%v cannot have the field \"size\" or \"data\"; a range has \"offset\" and \"length\"", op)
+	case op == Syncfs && (line.Offset != nil || line.Length != nil):
+		return errors.New("syncfs cannot have a range")
+	case op.IsSync() && line.Length != nil && *line.Length == 0:
+		return fmt.Errorf("the \"length\" of %v is 0; omit \"offset\" and \"length\" to sync the whole file", op)
 	case line.IsSetup && !op.IsDiskCall():
 		return fmt.Errorf("%v is not a disk call, so it cannot be part of the setup", op)
 	case len(p.setupLines)+len(p.eventLines) >= MaxEventCount:

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `import` silently turns a sync with an incomplete range, or a misspelled field, into a full sync
-# known-bug
 # An imported sync whose range or concurrent_count is incomplete or misspelled must be refused, not treated as a full sync.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
