@@ -12,6 +12,8 @@ import (
 type fileVersion struct {
 	changes []trace.Event
 	size    int64
+	// hasLinks is whether the file has ever had a second name.
+	hasLinks bool
 }
 
 func (v *fileVersion) applyChange(change trace.Event) {
@@ -102,7 +104,7 @@ func listVersions(t *trace.Trace) map[string][]fileVersion {
 				if event.Op == trace.Rename {
 					delete(files, oldPath)
 				}
-				files[newPath] = moved
+				files[newPath], moved.hasLinks = moved, moved.hasLinks || event.Op == trace.Link
 				addVersion(newPath)
 			}
 		case event.Op == trace.Syncfs:
@@ -110,6 +112,12 @@ func listVersions(t *trace.Trace) map[string][]fileVersion {
 				addVersion(filePath)
 			}
 		case f == nil || event.Handle != 0:
+		case event.Op.IsSync() && f.hasLinks:
+			for filePath, other := range files {
+				if other == f {
+					addVersion(filePath)
+				}
+			}
 		case event.Op.IsSync():
 			addVersion(event.Path)
 		case event.Op == trace.Write || event.Op == trace.Truncate:

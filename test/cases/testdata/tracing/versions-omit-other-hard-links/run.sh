@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `/.versions` lacks the synced contents of a file with a second hard link, so a correct program is `FAILED`
-# known-bug
 # The versions of a path must include its content at each sync, also if the file has another hard link.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
