@@ -19,6 +19,10 @@ const writeAccess = unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS
 // minimumLandlockVersion is the first ABI that permits a rename between directories.
 const minimumLandlockVersion = 2
 
+// socketLandlockVersion is the first ABI that can deny the use of a Unix socket that another process has bound to a path.
+// A read-only mount does not prevent that.
+const socketLandlockVersion = 9
+
 // dropPrivileges restricts the programs that the calling thread starts. They have no capabilities and
 // cannot gain any. The mounts confine them. Where the kernel has Landlock it is a second barrier, which
 // also denies them mount(2) in a user namespace of their own.
@@ -42,11 +46,15 @@ func dropPrivileges(rules policy) error {
 	if getLandlockVersion() < minimumLandlockVersion {
 		return nil
 	}
-	permittedAccess := map[string]uint64{rules.ScratchDirectory: writeAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
-	for _, directory := range rules.listTemporaryDirectories() {
-		permittedAccess[directory] = writeAccess
+	handledAccess := uint64(writeAccess)
+	if getLandlockVersion() >= socketLandlockVersion {
+		handledAccess |= unix.LANDLOCK_ACCESS_FS_RESOLVE_UNIX
 	}
-	if err := restrictWrites(permittedAccess); err != nil {
+	permittedAccess := map[string]uint64{rules.ScratchDirectory: handledAccess, "/dev": unix.LANDLOCK_ACCESS_FS_WRITE_FILE}
+	for _, directory := range rules.listTemporaryDirectories() {
+		permittedAccess[directory] = writeAccess // A readable path can be mounted below it. The own sockets need no right.
+	}
+	if err := restrictWrites(handledAccess, permittedAccess); err != nil {
 		return fmt.Errorf("apply the Landlock rules: %w", err)
 	}
 	return nil
@@ -58,9 +66,9 @@ func getLandlockVersion() int {
 	return int(version)
 }
 
-// restrictWrites leaves the calling thread only the given rights of writeAccess below each directory.
-func restrictWrites(permittedAccess map[string]uint64) error {
-	attributes := unix.LandlockRulesetAttr{Handled_access_fs: writeAccess}
+// restrictWrites leaves the calling thread only the given rights of handledAccess below each directory.
+func restrictWrites(handledAccess uint64, permittedAccess map[string]uint64) error {
+	attributes := unix.LandlockRulesetAttr{Handled_access_fs: handledAccess}
 	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes), 0)
 	if errno != 0 {
 		return errno

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A checker reaches the user's live server through a Unix socket below `--sandbox-read`
 # requires: python3
-# known-bug
 # A checker must not reach the user's server through a Unix socket below a --sandbox-read path.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
