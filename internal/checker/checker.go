@@ -85,7 +85,7 @@ type Runner struct {
 	firstRequest observer.Request
 	accesses     []image.Access
 	// isRequired is nil until rejectFailedSearches needs it.
-	isRequired map[string]bool
+	isRequired map[observer.Search]bool
 	// isPython, newestTrials and finalFiles back mayHideDamage.
 	isPython     bool
 	newestTrials map[newestTrial]bool

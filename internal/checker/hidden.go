@@ -3,7 +3,6 @@ package checker
 import (
 	"fmt"
 	"os"
-	"slices"
 
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
@@ -15,9 +14,6 @@ type confinedLauncher interface {
 	// HidesPath reports whether absolutePath exists on the machine, but not for the commands.
 	HidesPath(absolutePath string) bool
 }
-
-// configurationDirectories hold optional settings that the C library and most programs look up unasked.
-var configurationDirectories = []string{"/etc", "/sys", "/run", "/var/run", "/var/cache", "/var/db", "/var/lib/sss"}
 
 // rejectHiddenPaths returns an error if the checker has missed a file that only the sandbox hides. Whatever its
 // exit status, such a run is no verdict on the image.
@@ -37,7 +33,7 @@ func isOptionalPath(missing observer.MissingPath) bool {
 	if missing.IsNamed {
 		return false
 	}
-	if slices.ContainsFunc(configurationDirectories, func(directory string) bool { return sandbox.IsWithin(missing.Path, directory) }) {
+	if sandbox.IsLibrarySetting(missing.Path) {
 		return true
 	}
 	info, err := os.Stat(missing.Path)

@@ -61,7 +61,7 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 		case err != nil:
 			return err
 		case !v.hasFirstVerdict(other):
-			return newTimeError(timedPaths)
+			return newTimeError(slices.Concat(timedPaths, v.first.TimedAncestors))
 		case variant.ReversesTimes && !slices.Equal(other.OpenedPaths, v.first.OpenedPaths):
 			rotatesTimes = true
 		}
@@ -82,14 +82,13 @@ func (v *metadataVariation) confirmWidenedFailure(request observer.Request) erro
 	return err
 }
 
-// listVariants returns the requests with other times than first.
+// listVariants returns the requests with other times and inode numbers than first.
 func listVariants(request observer.Request, first observer.Run) (variants []observer.Request) {
-	if len(first.TimedPaths) > 1 {
+	if len(first.TimedPaths)+len(first.TimedAncestors) > 1 {
 		variants = append(variants, request)
 		variants[len(variants)-1].ReversesTimes = true
 	}
-	// A failure with both orders of many files needs no further run.
-	if len(first.TimedPaths) > 2 && (first.Status == 0 || len(first.TimedPaths) <= maxNamedFileCount) {
+	if len(first.TimedPaths) > 2 {
 		for _, request.NewestPath = range first.TimedPaths[:len(first.TimedPaths)-1] {
 			variants = append(variants, request)
 		}
@@ -147,7 +146,7 @@ func hashFile(img *image.Image, filePath string) digest.Hash {
 
 func newTimeError(timedPaths []string) error {
 	return &protocol.TargetError{Message: fmt.Sprintf(
-		"the checker's verdict changes with the modification times of files such as IMAGE%s, which a crash image does not define; "+
+		"the checker's verdict changes with the modification times or inode numbers of files such as IMAGE%s, which a crash image does not define; "+
 			"select files by their names or contents, and keep the checker deterministic",
 		strings.Join(timedPaths[:min(len(timedPaths), maxNamedFileCount)], ", IMAGE"))}
 }

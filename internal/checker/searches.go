@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -30,25 +31,26 @@ func (r Reference) buildState(isFinal bool) (files *image.Image, output []byte) 
 
 // rejectFailedSearches returns an error if the result of run, on img and output, may stem from something that the machine lacks.
 func (r *Runner) rejectFailedSearches(img *image.Image, output []byte, run runResult) (err error) {
-	searches := run.FailedSearches
-	if run.Status == 0 {
-		searches = searches[:run.MissingArgumentCount]
-	}
+	searches := slices.DeleteFunc(slices.Clone(run.FailedSearches), func(search observer.Search) bool {
+		return run.Status == 0 && !search.IsDemanded
+	})
 	if len(searches) > 0 && r.isRequired == nil {
 		if r.isRequired, err = r.findRequirements(); err == nil {
 			_, err = r.runOnce(img, output, r.firstRequest) // A replay leaves its own image.
 		}
 	}
-	if index := slices.IndexFunc(searches, func(name string) bool { return r.isRequired[name] }); index >= 0 {
-		return fmt.Errorf("%w: it needs %s: %s", job.ErrMissingProgram, searches[index], run.output)
+	for _, search := range searches {
+		if isRequired, isKnown := r.isRequired[search]; err == nil && (isRequired || !isKnown && search.IsIndependentOfImage) {
+			return fmt.Errorf("%w: it needs %s: %s", job.ErrMissingProgram, search.Name, run.output)
+		}
 	}
 	return err
 }
 
 // findRequirements returns what the checker searches in vain without a crash, unless it reads files and passes after that search.
-// Any other search is optional, or a consequence of damage.
-func (r *Runner) findRequirements() (map[string]bool, error) {
-	isRequired := map[string]bool{}
+// Such an optional search has the value false.
+func (r *Runner) findRequirements() (map[observer.Search]bool, error) {
+	isRequired := map[observer.Search]bool{}
 	for _, isFinal := range []bool{false, true} {
 		files, output := r.Reference.buildState(isFinal)
 		if files == nil {
@@ -59,10 +61,10 @@ func (r *Runner) findRequirements() (map[string]bool, error) {
 			return nil, err
 		}
 		readsFiles := slices.ContainsFunc(run.Accesses, func(access image.Access) bool { return access.Kind == image.ContentAccess })
-		for index, name := range run.FailedSearches {
-			isOptional := run.Status == 0 && (readsFiles || isFinal) && index >= run.MissingArgumentCount
-			if wasRequired, isKnown := isRequired[name]; wasRequired || !isKnown {
-				isRequired[name] = !isOptional
+		for _, search := range run.FailedSearches {
+			isOptional := run.Status == 0 && (readsFiles || isFinal) && !search.IsDemanded
+			if wasRequired, isKnown := isRequired[search]; (wasRequired || !isKnown) && (isFinal || !search.MayStemFromImage) {
+				isRequired[search] = !isOptional
 			}
 		}
 	}

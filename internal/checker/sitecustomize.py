@@ -6,11 +6,26 @@ import atexit
 import os
 import sys
 
+CHECKER_DIRECTORY = os.path.dirname(os.path.dirname(__file__))
+
+
+def searches_image() -> bool:
+    """Returns whether an import can find files of the image or of a copy, which a crash can have damaged."""
+    scratch_directory = os.path.dirname(CHECKER_DIRECTORY)
+    for entry in sys.path:
+        directory = os.path.abspath(str(entry))
+        if directory == CHECKER_DIRECTORY + "/work" and not entry:  # "python -c" always searches its working directory.
+            continue
+        if directory != CHECKER_DIRECTORY and directory.startswith((scratch_directory + "/", "/tmp/.crashcut/")):
+            return True
+    return False
+
 
 def report_missing_module() -> None:
     error = getattr(sys, "last_value", None)
     if isinstance(error, ImportError):
-        os.access("/crashcut/missing-module/" + (error.name or "unknown"), os.F_OK)
+        prefix = "/crashcut/lost-module/" if searches_image() else "/crashcut/missing-module/"
+        os.access(prefix + (error.name or "unknown"), os.F_OK)
     elif sys.argv[:1] == ["-m"] and error is None:  # The path of the module replaces "-m" once it is found.
         arguments = getattr(sys, "orig_argv", sys.argv)
         os.access("/crashcut/missing-module/" + arguments[-len(sys.argv)], os.F_OK)
@@ -25,7 +40,7 @@ class SearchReporter:
         while frame is not None and "importlib" in frame.f_code.co_filename:
             frame = frame.f_back
         if frame is not None and frame.f_globals.get("__name__") == "__main__":
-            os.access("/crashcut/searched-module/" + name, os.F_OK)
+            os.access(("/crashcut/searched-lost-module/" if searches_image() else "/crashcut/searched-module/") + name, os.F_OK)
 
 
 def report_field_use(name: str, path: str) -> None:

@@ -112,7 +112,7 @@ func (h *hiddenLookups) visitPath(path string) {
 		privatePath = filepath.Join(scratchDirectory, path)
 	case sandbox.IsWithin(path, scratchDirectory) && os.Getenv("HOME") != "": // It is the rank's HOME.
 		userPath, privatePath = filepath.Join(os.Getenv("HOME"), strings.TrimPrefix(path, scratchDirectory)), path
-	case !h.launcher.HidesPath(path) || sandbox.IsWithin(path, "/sys") || sandbox.IsWithin(path, "/etc"):
+	case !h.launcher.HidesPath(path) || sandbox.IsLibrarySetting(path):
 		return // The Go runtime and its standard library read the machine's settings.
 	}
 	if _, err := os.Stat(privatePath); err == nil {

@@ -31,11 +31,12 @@ func CallWithDeclaredFiles(function func() error) error {
 }
 
 func rejectUndeclaredPath(path string) {
-	if confinedCallCount.Load() == 0 || unix.Access(path, unix.F_OK) == nil {
+	// Unlike access and stat, statfs does not notify this goroutine.
+	if confinedCallCount.Load() == 0 || unix.Statfs(path, new(unix.Statfs_t)) == nil || sandbox.IsLibrarySetting(path) {
 		return
 	}
-	// The standard library reads the machine's settings, and the images are in the temporary directory.
-	directories := append([]string{"/sys", "/proc", "/etc", "/usr", os.TempDir()}, *invocation.DeclaredPaths.Load()...)
+	// The sandbox shows installed software, and the images are in the temporary directory.
+	directories := append([]string{"/proc", "/usr", os.TempDir()}, *invocation.DeclaredPaths.Load()...)
 	if !slices.ContainsFunc(directories, func(directory string) bool { return sandbox.IsWithin(path, directory) }) {
 		// Package log would open the time zone database, and wait for this goroutine.
 		fmt.Fprintf(os.Stderr, "the restart looks for the local file %s, which its sandbox lacks; "+

@@ -35,7 +35,7 @@ type faultEvidence struct {
 	fault string
 	// endedTasks has the IDs of the checker's former tasks, whose signals may still be pending.
 	endedTasks []int
-	// endingSignals has the signal that ended each of those, or -1.
+	// endingSignals has the signal that ended each of those, or -1. It omits the checker's own kills of its children.
 	endingSignals []unix.Signal
 	// killedProcesses are those for which the checker has requested SIGKILL, and the children that they were creating.
 	killedProcesses []*process
@@ -109,7 +109,10 @@ func (c *call) recordCPULimit() {
 func (e *execution) recordSignal(stop ptrace.Event) {
 	owner, status := e.tasks[stop.TaskID], stop.Status
 	if !status.Stopped() {
-		e.endedTasks, e.endingSignals = append(e.endedTasks, stop.TaskID), append(e.endingSignals, status.Signal())
+		e.endedTasks = append(e.endedTasks, stop.TaskID)
+		if owner == e.root || status.Signal() != unix.SIGKILL || !slices.Contains(e.killedProcesses, owner) {
+			e.endingSignals = append(e.endingSignals, status.Signal())
+		}
 	}
 	switch {
 	case owner == nil || e.tasks[e.rootID] == nil || e.isAbandoned: // The observer ends the remaining tasks.

@@ -3,11 +3,12 @@ package observer
 import (
 	"encoding/binary"
 	"path"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/image"
 )
 
@@ -219,9 +220,7 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 	if file.requestedPath = filePath; filePath != "" {
 		c.recordLookup(file, use)
 	}
-	if module, isSearched := strings.CutPrefix(filePath, SearchedModulePrefix); isSearched {
-		c.searchedModules = append(slices.Clip(c.searchedModules), "the Python module "+module)
-	}
+	c.recordModuleSearch(filePath)
 	c.useFile(file, use)
 }
 
@@ -368,7 +367,16 @@ func (c *call) useSocketAddress(use pathUse) (isMissing bool) {
 	socketPath, _, _ := strings.Cut(string(address[pathOffset:]), "\x00")
 	file := c.resolvePath(unix.AT_FDCWD, socketPath, true)
 	c.useFile(file, use)
+	c.denyOuterSocket(file.absolutePath)
 	return unix.Access(file.absolutePath, unix.F_OK) != nil
+}
+
+// denyOuterSocket keeps the checker from a socket of the machine, which neither a read-only mount nor a network namespace hides.
+func (c *call) denyOuterSocket(socketPath string) {
+	var status unix.Statfs_t
+	if c.registers.Orig_rax == unix.SYS_CONNECT && sandbox.IsConfined() && unix.Statfs(socketPath, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
+		_ = ptrace.SkipCall(c.taskID, c.registers, unix.EACCES) // The task may have been killed.
+	}
 }
 
 // connectSocket handles connect. Without a sandbox, a server that is not traced could read the image for the checker.

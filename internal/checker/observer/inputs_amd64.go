@@ -29,6 +29,8 @@ type input struct {
 	// time and size are those at the start of the run.
 	time unix.Timespec
 	size int64
+	// inodeNumber is the one that the checker sees.
+	inodeNumber uint64
 	// dataPageCount is the number of pages that are not all zeros. It is valid if isScanned.
 	dataPageCount        int64
 	isScanned, isPunched bool

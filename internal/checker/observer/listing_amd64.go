@@ -33,27 +33,34 @@ func (c *call) listDirectory() {
 	}
 	c.addAccess(key.directory, image.Access{Kind: image.ListingAccess})
 	if c.getPosition() == 0 {
-		c.listings[key] = readSortedRecords(ptrace.GetDescriptorPath(c.taskID, key.descriptor))
+		c.listings[key] = c.readSortedRecords(ptrace.GetDescriptorPath(c.taskID, key.descriptor))
 	}
 	if c.listings[key] != nil {
 		c.handleReturn = func(registers *unix.PtraceRegs) error { return c.returnRecords(key, registers) }
 	}
 }
 
-// readSortedRecords returns the directory records at directoryPath by name, or nil on an error.
-func readSortedRecords(directoryPath string) (records [][]byte) {
+// readSortedRecords returns the directory records at directoryPath by name, with the visible inode numbers, or nil on an error.
+func (i *inputs) readSortedRecords(directoryPath string) (records [][]byte) {
 	const lengthOffset, nameOffset = unsafe.Offsetof(unix.Dirent{}.Reclen), unsafe.Offsetof(unix.Dirent{}.Name)
 	descriptor, err := unix.Open(directoryPath, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
 	defer unix.Close(descriptor)
+	var status unix.Stat_t
+	if unix.Fstat(descriptor, &status) != nil {
+		return nil
+	}
 	for length := 1; length > 0; {
 		buffer := make([]byte, 1<<14)
 		if length, err = unix.Getdents(descriptor, buffer); err != nil {
 			return nil
 		}
 		for buffer = buffer[:length]; len(buffer) > 0; {
+			if entry := i.byInode[inodeKey{status.Dev, binary.NativeEndian.Uint64(buffer)}]; entry != nil && !entry.isOutput {
+				binary.NativeEndian.PutUint64(buffer, entry.inodeNumber)
+			}
 			recordLength := binary.NativeEndian.Uint16(buffer[lengthOffset:])
 			records, buffer = append(records, buffer[:recordLength]), buffer[recordLength:]
 		}

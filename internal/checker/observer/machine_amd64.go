@@ -25,8 +25,9 @@ type machineEvidence struct {
 	// lastSearch is what the checker has searched in vain, unless it has found a file or used an input since. Libraries
 	// search for optional programs, so it counts only if the checker then fails.
 	lastSearch string
-	// searchedModules is a part of Run.FailedSearches.
-	searchedModules []string
+	// searches is a part of Run.FailedSearches. So are the missingScratchFiles, by their paths, unless the run creates them.
+	searches            []Search
+	missingScratchFiles map[string]Search
 	// previousMissingName is the last name of the latest missing path.
 	previousMissingName string
 	// executesInput is whether the checker has tried to execute a path of the image, which explains an exit status of 127.
@@ -42,14 +43,14 @@ func (m *machineEvidence) describeMachine(result *Run, createdPaths pathSet) {
 		}
 		result.MissingPaths = append(result.MissingPaths, m.missingPaths[missingPath])
 		if slices.Contains(m.missingArguments, missingPath) {
-			result.FailedSearches = append(result.FailedSearches, missingPath)
+			result.FailedSearches = append(result.FailedSearches, Search{Name: missingPath, IsDemanded: true})
 		}
 	}
 	result.MissingSoftware, result.ResourceError = m.missingSoftware, uintptr(m.resourceError)
-	result.MissingArgumentCount = len(result.FailedSearches)
-	result.FailedSearches = append(result.FailedSearches, m.searchedModules...)
+	m.recordScratchSearches(createdPaths)
+	result.FailedSearches = append(result.FailedSearches, m.searches...)
 	if m.lastSearch != "" {
-		result.FailedSearches = append(result.FailedSearches, m.lastSearch)
+		result.FailedSearches = append(result.FailedSearches, Search{Name: m.lastSearch})
 	}
 }
 
@@ -108,7 +109,14 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 		missingPath = path.Dir(missingPath)
 	}
 	topName, _, _ := strings.Cut(missingPath[1:], "/")
-	if use&modifies != 0 && file.absolutePath != "" || c.isScratchPath(missingPath) || topName == "proc" || topName == "dev" {
+	if use&modifies != 0 && file.absolutePath != "" {
+		return
+	}
+	if c.isScratchPath(missingPath) { // It may be in /dev/shm.
+		c.recordMissingScratchFile(missingPath, file.requestedPath, use)
+		return
+	}
+	if topName == "proc" || topName == "dev" {
 		return
 	}
 	directory, name := path.Dir(missingPath), path.Base(missingPath)
@@ -121,16 +129,25 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 		c.lastSearch = name // An interpreter tries each directory of its modules.
 	}
 	c.previousMissingName = name
-	commandLine, _ := os.ReadFile(ptrace.GetTaskDirectory(c.taskID) + "/cmdline") // The task may have been killed.
-	isArgument := bytes.Contains(commandLine, []byte("\x00"+file.requestedPath+"\x00"))
+	isArgument := slices.Contains(c.readCommandLine()[1:], file.requestedPath)
 	isNamed := isArgument || path.IsAbs(file.requestedPath) && bytes.Contains(c.script, []byte(file.requestedPath))
 	if use&opens != 0 && isArgument && topName != "sys" {
 		c.missingArguments = append(c.missingArguments, missingPath)
 	} else if use&opens != 0 && isNamed && !c.isOwnMissingFile(missingPath) {
 		c.lastSearch = missingPath
 	}
+	if !isNamed && topName == "etc" && path.IsAbs(file.requestedPath) && !strings.HasPrefix(path.Clean(file.requestedPath), "/etc/") &&
+		isInstalledSoftware(file.requestedPath) {
+		return // A link in an installed package leads to its own setting.
+	}
 	known := c.missingPaths[missingPath]
 	c.missingPaths[missingPath] = MissingPath{missingPath, known.IsNamed || isNamed, known.IsOpened || use&(opens|executes|modifies) != 0}
+}
+
+// readCommandLine returns at least one element.
+func (c *call) readCommandLine() []string {
+	commandLine, _ := os.ReadFile(ptrace.GetTaskDirectory(c.taskID) + "/cmdline") // The task may have been killed.
+	return strings.Split(string(commandLine), "\x00")
 }
 
 // isOwnMissingFile reports whether damage can have kept the checker from creating missingPath.

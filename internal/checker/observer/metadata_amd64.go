@@ -16,15 +16,17 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// The real times, block counts and directory sizes depend on the file system and on the images that it held before.
+// The real times, inode numbers, block counts and directory sizes depend on the file system and on the images that it held before.
 
 const (
 	blocksPerPage = trace.PageSize / 512
 	// reversedTimesEnd is in the year 2001.
 	reversedTimesEnd = 1_000_000_000
+	// firstInodeNumber is above the numbers of the checker's other files, and exact as a float64.
+	firstInodeNumber = 1 << 52
 )
 
-// assignTimes gives each inode of the image, in the order of ordered, its own second.
+// assignTimes gives each inode of the image, in the order of ordered, its own second and number.
 func assignTimes(imageDirectory string, ordered []*input, request Request) error {
 	end := time.Now().Unix() - 1
 	if request.ReversesTimes {
@@ -33,7 +35,7 @@ func assignTimes(imageDirectory string, ordered []*input, request Request) error
 	}
 	newerCount := slices.IndexFunc(ordered, func(target *input) bool { return request.NewestPath != "" && target.path == request.NewestPath }) + 1
 	for index, target := range slices.Concat(ordered[newerCount:], ordered[:newerCount]) {
-		target.time.Sec = end - int64(len(ordered)-index)
+		target.time.Sec, target.inodeNumber = end-int64(len(ordered)-index), firstInodeNumber+uint64(index)
 		times := []unix.Timespec{target.time, target.time}
 		if err := unix.UtimesNanoAt(unix.AT_FDCWD, imageDirectory+target.path, times, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return err
@@ -42,8 +44,8 @@ func assignTimes(imageDirectory string, ordered []*input, request Request) error
 	return nil
 }
 
-// listTimedPaths returns Run.TimedPaths.
-func (i *inputs) listTimedPaths() []string {
+// listTimedPaths returns Run.TimedPaths and Run.TimedAncestors.
+func (i *inputs) listTimedPaths() (timedPaths, ancestors []string) {
 	paths := map[string]bool{}
 	for _, target := range i.byInode {
 		if target.isStatusRead {
@@ -52,11 +54,14 @@ func (i *inputs) listTimedPaths() []string {
 	}
 	for _, descendant := range slices.Collect(maps.Keys(paths)) {
 		for descendant != "/" {
-			descendant = path.Dir(descendant)
+			if descendant = path.Dir(descendant); paths[descendant] {
+				ancestors = append(ancestors, descendant)
+			}
 			delete(paths, descendant)
 		}
 	}
-	return slices.Sorted(maps.Keys(paths))
+	slices.Sort(ancestors)
+	return slices.Sorted(maps.Keys(paths)), ancestors
 }
 
 func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
@@ -89,6 +94,7 @@ func (c *call) editStatus(address uint64) error {
 	err := editMemory(c, address, func(status *unix.Stat_t) {
 		status.Blocks, watchCount = c.countBlocks(status.Mode, status.Size, address+uint64(unsafe.Offsetof(status.Blocks)))
 		status.Size, status.Ctim = getVisibleSize(status.Mode, status.Size), status.Mtim
+		status.Ino = c.file.target.inodeNumber
 	})
 	if watchCount != nil {
 		watchCount()
@@ -105,6 +111,7 @@ func (c *call) editExtendedStatus(address uint64) error {
 		}
 		status.Size, status.Blocks = uint64(getVisibleSize(uint32(status.Mode), int64(status.Size))), uint64(blockCount)
 		status.Ctime, status.Btime = status.Mtime, status.Mtime
+		status.Ino = c.file.target.inodeNumber
 		if status.Mask&unix.STATX_MTIME == 0 { // The kernel omits the times that were not requested.
 			status.Btime.Sec = c.file.target.time.Sec
 		}

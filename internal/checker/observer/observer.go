@@ -24,6 +24,10 @@ const (
 	MissingModulePrefix = "/crashcut/missing-module/"
 	// SearchedModulePrefix is its counterpart for any import of the checker that fails, which may be optional.
 	SearchedModulePrefix = "/crashcut/searched-module/"
+	// LostModulePrefix replaces MissingModulePrefix if the interpreter has also searched files of the image.
+	LostModulePrefix = "/crashcut/lost-module/"
+	// SearchedLostModulePrefix then replaces SearchedModulePrefix.
+	SearchedLostModulePrefix = "/crashcut/searched-lost-module/"
 	// FieldReportsPath is looked up by a process that will report its uses of a status with the next two paths.
 	FieldReportsPath = "/crashcut/field-reports"
 	// UsedBlocksPath is looked up when a Python checker uses the block count of a status.
@@ -50,6 +54,7 @@ type Request struct {
 	// Otherwise it counts every page up to the size, wherever UsesBlocks can show its use.
 	HasExactBlocks bool
 	// The times of the files ascend with their paths and end at the present. With ReversesTimes they descend, and are years old.
+	// The inode numbers have the order of the times.
 	ReversesTimes bool
 	// NewestPath, unless empty, names a file that is newer than all others. Those after it in the order are then the oldest.
 	NewestPath string
@@ -68,6 +73,17 @@ type MissingPath struct {
 	IsOpened bool
 }
 
+// Search is something that a checker has not found.
+type Search struct {
+	Name string
+	// IsDemanded is whether the checker has tried to use it, and not only probed for it. It then matters even if the run passes.
+	IsDemanded bool
+	// MayStemFromImage is whether the checker could also have found it in the image or a copy, so that the initial files may lack it.
+	MayStemFromImage bool
+	// IsIndependentOfImage is whether no image could have provided it.
+	IsIndependentOfImage bool
+}
+
 // Run describes one run of a checker.
 type Run struct {
 	// MustRepeat is whether the run was a fork that may have differed from a new process. Later runs are new processes.
@@ -84,7 +100,8 @@ type Run struct {
 	// RemovedPaths has the root of each subtree of the image that the checker may have removed or renamed.
 	RemovedPaths []string
 	// TimedPaths are the sorted paths of the inodes whose times the checker has received, without their ancestors.
-	TimedPaths []string
+	// TimedAncestors are those ancestors.
+	TimedPaths, TimedAncestors []string
 	// OpenedPaths are the sorted paths of the inodes that the checker has opened.
 	OpenedPaths []string
 	// UsesBlocks is whether the checker has loaded a block count that Request.HasExactBlocks would have made exact.
@@ -101,9 +118,7 @@ type Run struct {
 	// MissingSoftware, unless empty, names a program, library or module that a process has tried to run in vain.
 	MissingSoftware string
 	// FailedSearches names what else the checker has not found on the machine, and may not need.
-	FailedSearches []string
-	// MissingArgumentCount is the number of leading FailedSearches that are paths on the command line of a process.
-	MissingArgumentCount int
+	FailedSearches []Search
 	// ResourceError, unless zero, is the errno of a call that failed for lack of space, processes or open files.
 	ResourceError uintptr
 	// MachineFault, unless empty, describes a signal from outside, an I/O error or a short write in any process of the checker.

@@ -101,9 +101,9 @@ type template struct {
 	output []byte
 	// createdPaths are the files that it had created when it asked to be forked.
 	createdPaths pathSet
-	// process and searchedModules are its history.
+	// process and searches are its history.
 	process
-	searchedModules []string
+	searches []Search
 }
 
 // sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.

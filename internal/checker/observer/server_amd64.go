@@ -149,7 +149,7 @@ type execution struct {
 func (s *server) runChecker(request Request) (Run, error) {
 	e := &execution{
 		server: s, request: request, root: &process{}, earlyTasks: map[int]bool{}, listings: map[listingKey][][]byte{},
-		machineEvidence: machineEvidence{missingPaths: map[string]MissingPath{}}, unfinishedCalls: map[int]*call{}, createdPaths: pathSet{},
+		machineEvidence: machineEvidence{missingPaths: map[string]MissingPath{}, missingScratchFiles: map[string]Search{}}, unfinishedCalls: map[int]*call{}, createdPaths: pathSet{},
 		watchpoints: map[int]watchpoints{},
 	}
 	var err error
@@ -203,9 +203,10 @@ func (s *server) killTemplate(suspended *template) {
 func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 	result := Run{
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
-		TimedPaths: e.listTimedPaths(), OpenedPaths: e.listOpenedPaths(), RemovedPaths: e.removedPaths,
+		OpenedPaths: e.listOpenedPaths(), RemovedPaths: e.removedPaths,
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
 	}
+	result.TimedPaths, result.TimedAncestors = e.listTimedPaths()
 	e.recordMissingInterpreter()
 	e.missingArguments = slices.DeleteFunc(e.missingArguments, e.isOwnMissingFile)
 	e.describeMachine(&result, e.createdPaths)
@@ -241,7 +242,7 @@ func (e *execution) forkRoot() (err error) {
 		return fmt.Errorf("fork the checker: %s", err.Error()) // ESRCH is fatal here, so it is not wrapped.
 	}
 	e.tasks = map[int]*process{e.rootID: e.root}
-	e.root.ownCPULimit, e.root.reportsFieldUses, e.searchedModules = source.ownCPULimit, source.reportsFieldUses, source.searchedModules
+	e.root.ownCPULimit, e.root.reportsFieldUses, e.searches = source.ownCPULimit, source.reportsFieldUses, source.searches
 	return nil
 }
 
@@ -325,7 +326,8 @@ func (e *execution) handleCall(id int, owner *process) error {
 			return err
 		}
 		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, process: *e.root}
-		e.warmed.searchedModules, e.root, e.createdPaths = e.searchedModules, &process{}, pathSet{}
+		e.recordScratchSearches(e.createdPaths)
+		e.warmed.searches, e.root, e.createdPaths = e.searches, &process{}, pathSet{}
 		return e.forkRoot()
 	}
 	if c.usesPosition && len(e.tasks) > 1 {

@@ -25,6 +25,9 @@ type workspace struct {
 	searchPath         []string
 	// script is the text of the checker, or nil for a compiled one.
 	script []byte
+	// checkerPath is its path, and program its content.
+	checkerPath string
+	program     []byte
 }
 
 // enterWorkspace makes workDirectory the working directory, HOME and TMPDIR of this process and of the checker.
@@ -35,14 +38,20 @@ func enterWorkspace(checkerPath, imageParent, workDirectory string) (w workspace
 	}
 	w.scratchDirectories, w.searchPath = []string{scratchDirectory, imageParent}, filepath.SplitList(os.Getenv("PATH"))
 	for _, scriptPath := range []string{checkerPath, checkerPath + SourceSuffix} {
-		if content, err := os.ReadFile(scriptPath); err == nil && bytes.HasPrefix(content, []byte("#!")) {
-			w.script = content
+		if content, err := os.ReadFile(scriptPath); err == nil {
+			w.program = content
 		}
+	}
+	if w.checkerPath = checkerPath; bytes.HasPrefix(w.program, []byte("#!")) {
+		w.script = w.program
 	}
 	temporaryDirectory := workDirectory
 	if sandbox.IsConfined() {
-		temporaryDirectory = filepath.Join(shortDirectoryPath, filepath.Base(workDirectory))
-		err = os.Symlink(filepath.Dir(workDirectory), shortDirectoryPath)
+		if err = os.Symlink(filepath.Dir(workDirectory), shortDirectoryPath); errors.Is(err, unix.EROFS) {
+			err = nil // The sandbox shows the machine's /tmp.
+		} else {
+			temporaryDirectory = filepath.Join(shortDirectoryPath, filepath.Base(workDirectory))
+		}
 	} else if os.Getenv("PYTHONUSERBASE") == "" { // Python finds the user's packages through HOME.
 		err = os.Setenv("PYTHONUSERBASE", filepath.Join(os.Getenv("HOME"), ".local"))
 	}

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"unsafe"
 
@@ -29,6 +30,14 @@ type notificationResponse struct {
 	flags uint32
 }
 
+// lookupCalls take a directory descriptor and a path. The Go runtime and its standard library use no other lookups.
+var lookupCalls = []uint32{
+	unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+}
+
+// unwatchedMarker is the unused sixth argument of the listener's own lookups, which must not wait for the listener.
+const unwatchedMarker = 0x63726173
+
 // WatchLookups returns the result of runCommand. Meanwhile it calls visitPath with each path that the Go programs which
 // runCommand starts are about to examine, or to open without O_CREAT. It needs Linux 5.5.
 func WatchLookups(runCommand func() error, visitPath func(path string)) error {
@@ -53,7 +62,7 @@ func WatchLookups(runCommand func() error, visitPath func(path string)) error {
 	return <-result
 }
 
-// WatchOwnLookups is WatchLookups for the rest of this process. visitPath must not call openat or fstatat. It needs Linux 5.7.
+// WatchOwnLookups is WatchLookups for the rest of this process. visitPath must make none of the lookupCalls. It needs Linux 5.7.
 func WatchOwnLookups(visitPath func(path string)) error {
 	runtime.LockOSThread() // PR_SET_NO_NEW_PRIVS applies to one thread.
 	defer runtime.UnlockOSThread()
@@ -67,10 +76,13 @@ func WatchOwnLookups(visitPath func(path string)) error {
 }
 
 func installListener(flags uintptr) (listener int, err error) {
-	numbers := []uint32{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT}
-	filter, err := buildFilter(numbers, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ALLOW)
+	exemption := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: getArgumentOffset(5)}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: unwatchedMarker, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	filter, err := buildFilter(lookupCalls, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ALLOW)
 	if err == nil {
-		listener, err = addFilter(filter, flags|unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+		listener, err = addFilter(append(exemption, filter...), flags|unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("install a seccomp listener: %w", err)
@@ -92,12 +104,26 @@ func serveNotification(listener int, visitPath func(path string)) {
 		return
 	}
 	path, err := ptrace.ReadString(int(n.taskID), n.arguments[1])
-	if isCreation := n.number == unix.SYS_OPENAT && n.arguments[2]&unix.O_CREAT != 0; err == nil && !isCreation &&
-		int32(n.arguments[0]) == unix.AT_FDCWD {
+	if isCreation := n.number == unix.SYS_OPENAT && n.arguments[2]&unix.O_CREAT != 0; err == nil && !isCreation && path != "" {
+		if directory := int32(n.arguments[0]); directory != unix.AT_FDCWD && !filepath.IsAbs(path) {
+			path = filepath.Join(readUnwatchedLink(ptrace.GetDescriptorPath(int(n.taskID), directory)), path)
+		}
 		visitPath(path)
 	}
 	response := notificationResponse{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	for errno := unix.EINTR; errno == unix.EINTR; {
 		errno = callListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
 	}
+}
+
+// readUnwatchedLink returns the target of the link at the absolute linkPath, or linkPath if it cannot be read.
+func readUnwatchedLink(linkPath string) string {
+	var target [unix.PathMax]byte
+	name := append([]byte(linkPath), 0)
+	length, _, errno := unix.Syscall6(unix.SYS_READLINKAT, 0, uintptr(unsafe.Pointer(&name[0])), uintptr(unsafe.Pointer(&target[0])),
+		uintptr(len(target)), 0, unwatchedMarker)
+	if errno != 0 {
+		return linkPath
+	}
+	return string(target[:length])
 }

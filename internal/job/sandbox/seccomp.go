@@ -28,17 +28,22 @@ func denySystemCalls(numbers ...uint32) error {
 	return FilterSystemCalls(numbers, x32SystemCallBit-1, deny, deny)
 }
 
+// getArgumentOffset returns the offset in struct seccomp_data of the lower half of the argument at index.
+func getArgumentOffset(index uint32) uint32 {
+	const firstArgumentOffset, argumentSize = 16, 8
+	if cpu.IsBigEndian {
+		return firstArgumentOffset + index*argumentSize + argumentSize/2
+	}
+	return firstArgumentOffset + index*argumentSize
+}
+
 // keepProcessesDumpable makes PR_SET_DUMPABLE succeed without an effect. It would hide a process's descriptors from
 // measureUnnamedFiles.
 func keepProcessesDumpable() error {
-	const load, jumpIfEqual, firstArgumentOffset = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, 16
-	lowWordOffset := uint32(firstArgumentOffset)
-	if cpu.IsBigEndian {
-		lowWordOffset += 4
-	}
+	const load, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
 	return InstallFilter([]unix.SockFilter{
 		{Code: load, K: numberOffset}, {Code: jumpIfEqual, K: unix.SYS_PRCTL, Jf: 3},
-		{Code: load, K: lowWordOffset}, {Code: jumpIfEqual, K: unix.PR_SET_DUMPABLE, Jf: 1},
+		{Code: load, K: getArgumentOffset(0)}, {Code: jumpIfEqual, K: unix.PR_SET_DUMPABLE, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO}, {Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	})
 }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Known: a checker that depends on inode numbers passes a broken program
 # requires: python3
-# known-bug
 # A checker whose result depends on inode numbers must not pass a program that it fails on the real directory.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

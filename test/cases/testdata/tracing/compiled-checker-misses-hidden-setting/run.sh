@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A compiled checker that opens a hidden file in `/etc` gets a verdict without it
 # requires: cc
-# known-bug
 # A compiled checker that opens a file in /etc which the sandbox hides must give no verdict.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A checker that opens a file beside itself gets a verdict without it: a broken program is `PASSED`, a correct one `FAILED`
-# known-bug
 # A checker that cannot open a file beside itself must give no verdict, as it does for the absolute path of that file.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

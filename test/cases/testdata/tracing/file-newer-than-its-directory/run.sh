@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A checker that compares a file's time with its directory's passes a broken program, with no error
-# known-bug
 # A checker that compares the times of a file and its directory must give the error about modification times.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

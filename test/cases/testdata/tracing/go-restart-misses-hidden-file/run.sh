@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A Go `Restart` is judged without a hidden local file if it uses `os.Readlink`, or if the file is in `/etc`
-# known-bug
 # A Go Restart that looks for a local file which its sandbox hides must give no verdict, whatever the call and the directory.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

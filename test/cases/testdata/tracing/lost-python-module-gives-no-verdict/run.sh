@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A Python module that the crash has lost or emptied is reported as missing software, not as a finding
 # requires: python3
-# known-bug
 # A checker that imports a module from the image must fail a state in which the crash has lost that module.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

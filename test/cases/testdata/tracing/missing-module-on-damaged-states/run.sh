@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Known: a module that the machine lacks gives a finding if only damaged states import it
 # requires: python3
-# known-bug
 # A checker that fails for lack of a module, which only damaged states import, must give no verdict.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

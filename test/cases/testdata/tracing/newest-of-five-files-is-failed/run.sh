@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct program is `FAILED` if its checker selects the newest of five or more files
-# known-bug
 # A checker that selects the newest of five files must give the error about modification times, not a finding.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A checker that bounds its recovery with `timeout -s KILL` gives no verdict
-# known-bug
 # A checker that ends its own hanging recovery with SIGKILL must fail the state.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: With `--sandbox-read /tmp`, no checker program starts
-# known-bug
 # A checker must run with --sandbox-read /tmp.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
