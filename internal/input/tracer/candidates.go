@@ -7,26 +7,31 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// listCandidates returns the indexes of the steps to hold: those that a step of another task follows, unless all other
+// listCandidates returns the indexes of the steps to hold first: those that a step of another task follows, unless all other
 // tasks were seen to wait. A task that waits for a step also waits for those before it, so of consecutive writes only
-// the last before another task's next sync, name change or mark is held. A task that only prints is never held,
-// because it may be forwarding the lines of another. isConcurrent is whether a step that another task follows had peers.
+// the last before another task's next sync, name change or mark is held. A task that only prints is left to
+// listFurtherCandidates. isConcurrent is whether a step that matters had peers.
 func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) {
 	// writers holds the last write of each task, and unordered its other steps, until another task follows them.
-	writers, unordered, hasPeers := map[string]int{}, map[string][]int{}, map[string]bool{}
+	writers, unordered := map[string]int{}, map[string][]int{}
+	lastTask, hasConcurrentStart := "", false
 	changesFiles := map[string]bool{}
 	for _, step := range steps {
-		changesFiles[step.Task] = changesFiles[step.Task] || step.Op != trace.Mark
+		changesFiles[step.Task] = changesFiles[step.Task] || step.Op != trace.Mark && step.Op != capture.StartOp
 	}
 	for index, step := range steps {
-		if !step.HasSucceeded {
+		if step.Op == capture.StartOp {
+			hasConcurrentStart = hasConcurrentStart || step.HasPeers
 			continue
 		}
-		for task := range hasPeers {
+		if lastTask = step.Task; !step.HasSucceeded {
+			continue
+		}
+		isConcurrent = isConcurrent || step.HasPeers || hasConcurrentStart
+		for task := range unordered {
 			if task != step.Task {
-				candidates, isConcurrent = append(candidates, unordered[task]...), isConcurrent || hasPeers[task]
+				candidates = append(candidates, unordered[task]...)
 				delete(unordered, task)
-				delete(hasPeers, task)
 			}
 		}
 		for task, writeIndex := range writers {
@@ -35,7 +40,7 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 				delete(writers, task)
 			}
 		}
-		switch hasPeers[step.Task] = hasPeers[step.Task] || step.HasPeers; {
+		switch {
 		case step.IsAwaited:
 		case step.Op == trace.Write:
 			writers[step.Task] = index
@@ -44,7 +49,7 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 		}
 	}
 	for task, writeIndex := range writers {
-		if task != steps[len(steps)-1].Task {
+		if task != lastTask {
 			candidates = append(candidates, writeIndex)
 		}
 	}
@@ -52,14 +57,51 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 	return candidates, isConcurrent
 }
 
+// listFurtherCandidates returns the indexes of all steps that a later call could overtake, in any task, because a pool
+// can give that call to another one. Of the consecutive writes or marks of a task it returns the last. It omits the marks
+// of an MPI launcher, which belong to the ranks.
+func listFurtherCandidates(steps []capture.Step) (candidates []int) {
+	// nextCalls holds the next call of each task, and nextCall that of all tasks.
+	nextCalls := map[string]*capture.Step{}
+	var nextCall *capture.Step
+	for index, step := range slices.Backward(steps) {
+		if !step.HasSucceeded || step.IsLauncher && step.Op == trace.Mark {
+			continue
+		}
+		isCandidate := !step.IsAwaited && nextCall != nil
+		switch ownNext := nextCalls[step.Task]; {
+		case !isCandidate:
+		case step.Op == capture.StartOp:
+			isCandidate = false
+			for _, next := range nextCalls {
+				if isCandidate = !next.DescendsFrom(step.Task); isCandidate {
+					break
+				}
+			}
+		case step.Op == trace.Write:
+			isCandidate = ownNext == nil || ownNext.Op != trace.Write
+		case step.Op == trace.Mark:
+			isCandidate = ownNext != nextCall || ownNext.Op != trace.Mark
+		}
+		if isCandidate {
+			candidates = append(candidates, index)
+		}
+		if step.Op != capture.StartOp {
+			nextCall, nextCalls[step.Task] = &steps[index], &steps[index]
+		}
+	}
+	slices.Reverse(candidates)
+	return candidates
+}
+
 // isOrderedByBarriers reports whether MPI's barriers keep each step that could matter from running before log.Steps[index].
-// Two syncs commute, and writes are not held for other writes.
+// Two syncs commute, and writes are not held for other writes. A barrier orders only the threads that call it.
 func isOrderedByBarriers(log *capture.Log, index int) bool {
 	step := log.Steps[index]
 	canBeReordered := func(other capture.Step) bool {
 		commutes := other.IsPureSync && step.IsPureSync || step.Op == trace.Write && other.Op == trace.Write
-		return other.Task != step.Task && !commutes && (!other.IsLauncher || other.Op != trace.Mark) &&
-			(other.Launcher != step.Launcher || other.PassedBarrierCount <= step.EnteredBarrierCount)
+		return other.Task != step.Task && other.Op != capture.StartOp && !commutes && (!other.IsLauncher || other.Op != trace.Mark) &&
+			(other.Launcher != step.Launcher || !log.IsBarrierCaller[other.Task] || other.PassedBarrierCount <= step.EnteredBarrierCount)
 	}
-	return step.Launcher != "" && !slices.ContainsFunc(log.Steps[index:], canBeReordered) && !slices.ContainsFunc(log.RankOutputs, canBeReordered)
+	return step.Launcher != "" && log.IsBarrierCaller[step.Task] && !slices.ContainsFunc(log.Steps[index:], canBeReordered)
 }

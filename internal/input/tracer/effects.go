@@ -24,7 +24,7 @@ func listEffects(log *capture.Log) map[effect]bool {
 		}
 	}
 	for _, step := range log.Steps {
-		if step.HasSucceeded && step.Op != trace.Mark {
+		if step.HasSucceeded && step.Op != trace.Mark && step.Op != capture.StartOp {
 			addEffect(step.Op, step.Path)
 		}
 	}

@@ -22,9 +22,13 @@ type orderingTest struct {
 	baseline *capture.Log
 	journal  capture.Journal
 	deadline time.Time
-	// untested holds the candidates that no rerun has held yet.
-	untested       []int
-	candidateCount int
+	// untested holds the candidates that no rerun has held in time yet, and firstCandidates those of listCandidates.
+	untested, firstCandidates []int
+	isCandidate               map[int]bool
+	// overtakenSteps, isShortened and timedSteps hold the steps whose holds were overtaken, Hold.IsShortened, and
+	// Hold.HasPendingTimeout, until further plans deal with them.
+	overtakenSteps, timedSteps []int
+	isShortened                map[int]bool
 	// directedPlans end a hold that has changed the control flow after each call that overtook it.
 	directedPlans []capture.Plan
 	// expectedEffects are those of the baseline, and from the control run on only those that it has repeated.
@@ -50,21 +54,35 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if len(t.untested) > 0 {
 		r.addUntestedOrderings("calls that no rerun has held, within --reruns and --rerun-timeout", len(t.untested))
 	}
+	if len(t.timedSteps) > 0 {
+		r.addUntestedOrderings("calls that no rerun has held until the timeout of another task's wait", len(t.timedSteps))
+	}
 	if len(t.failures) > 0 {
 		r.addUntestedOrderings(fmt.Sprintf("reruns that are not judged (%s)", t.failures[0]), len(t.failures))
 	}
-	if t.rerunCount == 0 && (t.isConcurrent || t.candidateCount > 0) {
+	if t.rerunCount == 0 && (t.isConcurrent || len(t.isCandidate) > 0) {
 		r.addBound(observedSchedule)
 	} else if t.isConcurrent || len(t.untested)+len(t.failures) > 0 {
 		const format = "%d tested schedules, with %d of %d calls held and a hold time of %v"
-		r.addBound(fmt.Sprintf(format, 1+t.rerunCount, t.candidateCount-len(t.untested), t.candidateCount, r.HoldTime))
+		r.addBound(fmt.Sprintf(format, 1+t.rerunCount, len(t.isCandidate)-len(t.untested), len(t.isCandidate), r.HoldTime))
 	}
 }
 
 func (t *orderingTest) setBaseline(baseline *capture.Log) {
-	t.untested, t.isConcurrent = listCandidates(baseline.Steps)
-	t.untested = slices.DeleteFunc(t.untested, func(index int) bool { return isOrderedByBarriers(baseline, index) })
-	t.baseline, t.candidateCount, t.expectedEffects = baseline, len(t.untested), listEffects(baseline)
+	t.baseline, t.expectedEffects = baseline, listEffects(baseline)
+	t.untested, t.isCandidate, t.isShortened = nil, map[int]bool{}, map[int]bool{}
+	t.firstCandidates, t.isConcurrent = listCandidates(baseline.Steps)
+	t.addCandidates(t.firstCandidates)
+	t.firstCandidates = slices.Clone(t.untested)
+	t.addCandidates(listFurtherCandidates(baseline.Steps))
+}
+
+func (t *orderingTest) addCandidates(stepIndexes []int) {
+	for _, index := range stepIndexes {
+		if !t.isCandidate[index] && !isOrderedByBarriers(t.baseline, index) {
+			t.isCandidate[index], t.untested = true, append(t.untested, index)
+		}
+	}
 }
 
 const observedSchedule = "only the observed schedule"
@@ -107,8 +125,21 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		syncs, changes := t.separateSyncs(slices.Sorted(slices.Values(reorderedSteps)))
 		plans = slices.Concat(t.separateTasks(syncs), nextPlans, t.separateTasks(changes))
 	}
-	slices.SortStableFunc(t.directedPlans, func(a, b capture.Plan) int { return a.ReorderedLimit - b.ReorderedLimit })
-	for _, log := range t.repeatInParallel(ctx, t.directedPlans) {
+	for _, runStage := range []func(context.Context) error{
+		t.runDirectedPlans, t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans,
+	} {
+		if err := runStage(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *orderingTest) runDirectedPlans(ctx context.Context) error {
+	plans := t.directedPlans
+	t.directedPlans = nil
+	slices.SortStableFunc(plans, func(a, b capture.Plan) int { return a.ReorderedLimit - b.ReorderedLimit })
+	for _, log := range t.repeatInParallel(ctx, plans) {
 		if _, err := t.addRerun(ctx, log); err != nil {
 			return err
 		}
@@ -120,6 +151,9 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 func (t *orderingTest) relaxMPI(ctx context.Context) bool {
 	sources := []string{"mpi_binding", lineBufferingSource, "mpi_sends", "mpi_collectives"}
 	if t.runRelaxedBaseline(ctx, append(sources, "mpi_files")) == nil {
+		if t.baseline.HasSharedMPIFile {
+			t.addUntestedOrderings("for a sequential or temporary file, the synchronization inside the installed MPI-IO counts as a wait", 0)
+		}
 		return true
 	}
 	if err := t.runRelaxedBaseline(ctx, sources); err != nil {
@@ -135,6 +169,9 @@ func (t *orderingTest) runRelaxedBaseline(ctx context.Context, sources []string)
 		return err
 	}
 	log, err := t.runControl(ctx)
+	if err == nil && !log.HasRelaxedRank {
+		err = errors.New("no rank calls MPI_Init in a shared library")
+	}
 	if err == nil {
 		err = t.addLog(log, "MPI calls that synchronize only where the standard requires it")
 	}
@@ -163,9 +200,11 @@ func (t *orderingTest) separateSyncs(stepIndexes []int) (syncs, changes []int) {
 	return syncs, changes
 }
 
+// minHoldCount is the number of holds that justifies another rerun, as long as no hold is known to be overtaken.
+const minHoldCount = 16
+
 func (t *orderingTest) listInitialPlans() []capture.Plan {
-	const minHoldCount = 16
-	syncs, changes := t.separateSyncs(t.untested)
+	syncs, changes := t.separateSyncs(t.firstCandidates)
 	maxPlanCount := t.MaxRerunCount / budgetFraction
 	return slices.Concat(dividePlan(syncs, min(len(syncs)/minHoldCount, maxPlanCount)),
 		dividePlan(changes, min(len(changes)/minHoldCount, maxPlanCount)))
@@ -199,25 +238,33 @@ func (t *orderingTest) repeatInParallel(ctx context.Context, plans []capture.Pla
 
 // applyHolds marks the candidates that a rerun has tested, and returns the rest of stepIndexes. If it has
 // diverged, the calls that could have run during its later holds may be missing. Only the first hold then counts, and
-// bisection separates the others from the cause.
+// bisection separates the others from the cause. A late hold leaves its step to runFurtherPlans.
 func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDiverged bool) []int {
 	if len(holds) == 0 {
 		return nil // The program is nondeterministic, and has not reached those steps.
 	}
 	if hasDiverged {
 		holds, t.isConcurrent = holds[:1], true
+	}
+	if hasDiverged && !t.isStart(holds[0].StepIndex) {
 		for index := range min(holds[0].ReorderedCount, t.MaxRerunCount) {
 			plan := capture.Plan{StepIndexes: []int{holds[0].StepIndex}, ReorderedLimit: index + 1}
 			t.directedPlans = append(t.directedPlans, plan)
 		}
 	}
-	isHeld := map[int]bool{}
+	isHeld, isTested := map[int]bool{}, map[int]bool{}
 	for _, hold := range holds {
 		isHeld[hold.StepIndex], t.isConcurrent = true, t.isConcurrent || !hold.IsAwaited
+		isTested[hold.StepIndex], t.isShortened[hold.StepIndex] = !hold.IsLate, hold.IsShortened && !hold.IsLate
+		if hold.ReorderedCount > 0 {
+			t.overtakenSteps = append(t.overtakenSteps, hold.StepIndex)
+		}
+		if hold.HasPendingTimeout && !hold.IsLate {
+			t.timedSteps = append(t.timedSteps, hold.StepIndex)
+		}
 	}
-	isTested := func(index int) bool { return isHeld[index] }
-	t.untested, stepIndexes = slices.DeleteFunc(t.untested, isTested), slices.DeleteFunc(stepIndexes, isTested)
-	return stepIndexes
+	t.untested = slices.DeleteFunc(t.untested, func(index int) bool { return isTested[index] })
+	return slices.DeleteFunc(stepIndexes, func(index int) bool { return isHeld[index] })
 }
 
 // separateTasks returns plans for steps that have run during a hold. Those of different tasks would be reordered too.
@@ -285,7 +332,7 @@ func (t *orderingTest) runControl(ctx context.Context) (*capture.Log, error) {
 		hasOp[e.op] = true
 	}
 	for _, step := range t.baseline.Steps {
-		if step.HasSucceeded && !hasOp[step.Op] {
+		if step.HasSucceeded && step.Op != capture.StartOp && !hasOp[step.Op] {
 			return nil, fmt.Errorf("it makes no %v of %s there", step.Op, step.Path)
 		}
 	}
@@ -313,6 +360,9 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 func (t *orderingTest) describeHolds(holds []capture.Hold) string {
 	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.ReorderedCount - b.ReorderedCount })
 	step := t.baseline.Steps[hold.StepIndex]
+	if step.Op == capture.StartOp {
+		return "start of task " + step.Task + trace.HeldCallSuffix
+	}
 	const format = "%v of %s by task %s" + trace.HeldCallSuffix
 	return fmt.Sprintf(format, step.Op, t.request.LocatePath(step.Path).Path, step.Task)
 }

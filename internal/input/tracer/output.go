@@ -81,15 +81,21 @@ func listLines(records []capture.Record, kind capture.RecordKind) (lines []*outp
 // It returns what each RankOutputRecord and LauncherOutputRecord then prints, by its index.
 func attributeRankOutput(records []capture.Record) map[int][]byte {
 	const maxTagLength = 256
-	sources, outputs := map[string][]int{}, map[int][]byte{}
+	// A launcher forwards only the lines of its descendants.
+	type lineKey struct{ ancestor, text string }
+	sources, outputs := map[lineKey][]int{}, map[int][]byte{}
 	for _, line := range listLines(records, capture.RankOutputRecord) {
-		sources[line.getKey()] = append(sources[line.getKey()], line.recordIndex)
+		text := line.getKey()
+		for ancestor := records[line.recordIndex].Task; ancestor != ""; ancestor = ancestor[:max(strings.LastIndexByte(ancestor, '.'), 0)] {
+			sources[lineKey{ancestor, text}] = append(sources[lineKey{ancestor, text}], line.recordIndex)
+		}
 	}
 	for _, line := range listLines(records, capture.LauncherOutputRecord) {
-		key := line.getKey()
-		for start := range min(len(key), maxTagLength) {
-			if indexes := sources[key[start:]]; len(indexes) > 0 && (start == 0 || key[start:] != "\n") {
-				line.recordIndex, sources[key[start:]] = indexes[0], indexes[1:]
+		text := line.getKey()
+		for start := range min(len(text), maxTagLength) {
+			key := lineKey{records[line.recordIndex].Process, text[start:]}
+			if indexes := sources[key]; len(indexes) > 0 && (start == 0 || key.text != "\n") {
+				line.recordIndex, sources[key] = indexes[0], indexes[1:]
 				break
 			}
 		}

@@ -64,7 +64,9 @@ func (r *runner) prepareRequest(o Options, scratchDirectory string) (err error) 
 	program.Dir = o.WorkingDirectory
 	searchPath := "PYTHONPATH=" + strings.TrimSuffix(r.scratchDirectory+":"+os.Getenv("PYTHONPATH"), ":")
 	request.ProgramPath = program.Path
-	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath})
+	// LeakSanitizer cannot run under ptrace.
+	leakOptions := "LSAN_OPTIONS=" + strings.TrimPrefix(os.Getenv("LSAN_OPTIONS")+":detect_leaks=0", ":")
+	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath, leakOptions})
 	return cmp.Or(program.Err, os.WriteFile(r.scratchDirectory+"/sitecustomize.py", siteCustomization, 0o600))
 }
 

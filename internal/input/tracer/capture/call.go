@@ -36,6 +36,8 @@ type call struct {
 	handleResult func(result int64)
 	// isPlainOpen marks an open with O_CREAT of a file that exists.
 	isPlainOpen bool
+	// awaitsLauncher marks a write of an MPI rank to its launcher. Other steps execute meanwhile, since it may need them.
+	awaitsLauncher bool
 }
 
 // fileStatus is the zero value for a file that does not exist.
@@ -76,7 +78,7 @@ type argument struct {
 const noArgument = -1
 
 func (c *call) decodeCall() {
-	c.step, c.handleResult = Step{}, nil
+	c.step, c.handleResult, c.awaitsLauncher = Step{}, nil, false
 	c.decode(c)
 }
 
@@ -211,7 +213,7 @@ func (c *call) declareStep(op trace.Op, target operand, handleResult func(result
 func (c *call) newStep(op trace.Op, target operand) Step {
 	p := c.task.process
 	step := Step{Task: c.task.name, Op: op, Path: target.absolutePath, IsLauncher: launcherPattern.MatchString(p.program)}
-	if p.parent != nil && launcherPattern.MatchString(p.parent.program) {
+	if c.task.name == p.name && p.parent != nil && launcherPattern.MatchString(p.parent.program) {
 		step.Launcher, step.PassedBarrierCount = p.parent.name, p.barrierPhase/2
 	}
 	return step

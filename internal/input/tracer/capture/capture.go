@@ -59,9 +59,16 @@ type Plan struct {
 	StepIndexes []int
 	// ReorderedLimit, unless 0, ends a hold after that many calls of other tasks.
 	ReorderedLimit int
+	// IsStrict leaves out each hold that would be Hold.IsLate, and lets none be Hold.IsShortened.
+	IsStrict bool
+	// AwaitsTimeouts extends each hold past the timeouts of the calls in which the other tasks wait.
+	AwaitsTimeouts bool
 }
 
-// Step is a call that can change a traced directory or prints, whatever its result.
+// StartOp is the Step.Op of the start of a task or a program. Its Path names the process of the task.
+const StartOp = trace.CallBegin
+
+// Step is a call that can change a traced directory or prints, whatever its result, or a start.
 type Step struct {
 	// Task is the caller's path in the tree of clones, which is equal in all runs of a deterministic program.
 	Task string
@@ -77,9 +84,10 @@ type Step struct {
 	// OutputLength is the number of bytes that a mark has printed.
 	OutputLength int64
 	// HasPeers is whether a task other than the caller's ancestor processes existed. IsAwaited is whether none did, and
-	// each ancestor was blocked without a timeout on a child or a pipe.
+	// each ancestor was blocked without a timeout on a child or a pipe. For a start, both also cover the end of the task.
 	HasPeers, IsAwaited bool
-	// Launcher is empty unless the caller is an MPI rank, and otherwise names its parent. IsLauncher marks such a process.
+	// Launcher is empty unless the caller is the first thread of an MPI rank, and otherwise names its parent.
+	// IsLauncher marks such a process.
 	Launcher   string
 	IsLauncher bool
 	// PassedBarrierCount counts the barriers of all ranks that the process had left at the entry, and EnteredBarrierCount
@@ -94,6 +102,12 @@ type Hold struct {
 	ReorderedCount int
 	// IsAwaited is Step.IsAwaited at the end of a hold during which no other call has run.
 	IsAwaited bool
+	// IsLate is whether an earlier hold had let a step run that follows this one in the baseline.
+	IsLate bool
+	// IsShortened is whether it has expired early, because earlier holds had already waited for a distant step.
+	IsShortened bool
+	// HasPendingTimeout is whether it has expired while another task was waiting with a timeout.
+	HasPendingTimeout bool
 }
 
 // FileKey identifies an inode of the kernel. A new file can have the key of a deleted one.
@@ -144,10 +158,16 @@ type Frame struct {
 // Summary is what a run returns besides its records.
 type Summary struct {
 	Steps []Step
-	// RankOutputs are the writes of MPI ranks to their launchers.
-	RankOutputs []Step
+	// IsBarrierCaller holds the processes with a barrier of all ranks, and whether their first thread has made each of those.
+	IsBarrierCaller map[string]bool
+	// HasRelaxedRank is whether a rank has initialized MPI through Request.PreloadedLibrary, and HasSharedMPIFile whether
+	// that has left an MPI_File_open on its communicator.
+	HasRelaxedRank, HasSharedMPIFile bool
 	// Holds omits those that Rerun.Deadline has cut short.
 	Holds []Hold
+	// UnreachedStarts holds the starts among Plan.StepIndexes that a complete rerun has not made. The numbers of threads and of
+	// polls vary between runs.
+	UnreachedStarts []int
 	// Input is what the program has read from its standard input.
 	Input []byte
 	// HasWritableMapping is whether a store could change a traced file, and HasRanks whether MPI has started any.

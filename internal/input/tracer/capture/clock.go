@@ -66,5 +66,5 @@ func (t *task) readActivity() (tickCount int, isBusy bool) {
 		tickCount += count
 	}
 	letter := fields[0]
-	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && t.readState() == runnableState
+	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && t.readState(nil) == runnableState
 }

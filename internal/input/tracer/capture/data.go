@@ -60,8 +60,14 @@ func (c *call) copyMemory(destination io.Writer, address, length uint64) {
 const maxVectorLength = 1024
 
 func decodeRead(c *call) {
-	if readStatus(ptrace.GetDescriptorPath(c.task.id, int32(c.getArgument(0)))).getKey() == c.input {
+	if key := readStatus(ptrace.GetDescriptorPath(c.task.id, int32(c.getArgument(0)))).getKey(); c.RecordsInput && key == c.input {
 		c.handleResult = func(length int64) { c.summary.Input = append(c.summary.Input, c.readBuffers(length)...) }
+	} else if descriptor, isStream := c.inheritedStreams[key]; isStream {
+		c.handleResult = func(length int64) {
+			if length > 0 {
+				c.summary.JournalError = fmt.Sprintf("it reads from the pipe or socket that it inherits as descriptor %d", descriptor)
+			}
+		}
 	}
 }
 
@@ -81,6 +87,9 @@ func (c *call) declareWrite(descriptor uint64, offset int64, flags uint64, sourc
 	if !target.isTraced() {
 		c.declareOutput(target, source.readData)
 		return
+	}
+	if target.getType() == unix.S_IFIFO {
+		return // Its creation is refused, and the write may wait for a step.
 	}
 	position, statusFlags, err := ptrace.ReadDescription(c.task.id, int32(descriptor))
 	if err != nil {
@@ -141,7 +150,8 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 		}
 		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, copyData)
 		source := readStatus(sourcePath)
-		isRecordedInput := c.RecordsInput && source.getKey() == c.input
+		_, isRecordedInput := c.inheritedStreams[source.getKey()]
+		isRecordedInput = isRecordedInput || c.RecordsInput && source.getKey() == c.input
 		if source.getType() == unix.S_IFREG || c.handleResult == nil && !isRecordedInput {
 			return
 		}

@@ -15,6 +15,9 @@ import (
 // gapFactor is the ratio of a hold to the time that the other tasks took in the baseline.
 const gapFactor = 2
 
+// A hold outlasts a timeout of up to maxAwaitedTimeout, until the holds of a rerun have spent maxExtensionTime on that.
+const maxAwaitedTimeout, maxExtensionTime = 30 * time.Second, time.Minute
+
 // holder executes the Plan of a rerun.
 type holder struct {
 	*Rerun
@@ -23,6 +26,8 @@ type holder struct {
 	heldCall *call
 	result   Hold
 	clock    holdClock
+	// startTime is the time of clock at which the hold began.
+	startTime time.Duration
 	// endTime is the time of clock at which the hold expires. It is valid if hasEndTime, which each matched call clears.
 	endTime    time.Duration
 	hasEndTime bool
@@ -31,6 +36,12 @@ type holder struct {
 	// lastTask has made all steps since the time switchTime of clock.
 	lastTask   string
 	switchTime time.Duration
+	// lastReorderedIndex is the highest index of a baseline step that has run during a hold.
+	lastReorderedIndex int
+	// isExtended is whether the current hold has awaited the timeouts of the other tasks. timeoutsEnd is the time of clock
+	// at which those expire, and extensionTime the sum of such waits in this rerun.
+	isExtended                 bool
+	timeoutsEnd, extensionTime time.Duration
 }
 
 // admitCall reports whether c may execute now. Otherwise c becomes h.heldCall.
@@ -44,6 +55,19 @@ func (h *holder) admitCall(c *call) bool {
 	if index == trace.None {
 		return true // A loop of such calls must not extend a hold forever.
 	}
+	if c.step.Op != StartOp {
+		h.recordProgress(c, index)
+	}
+	_, isPlanned := slices.BinarySearch(h.StepIndexes, index)
+	if isLate := h.lastReorderedIndex > index; isPlanned && h.heldCall == nil && (!isLate || !h.IsStrict) {
+		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index, IsLate: isLate}, true
+		h.hasEndTime, h.isExtended, h.timeoutsEnd, h.startTime = false, false, 0, h.clock.time
+	}
+	return h.heldCall != c
+}
+
+// recordProgress notes that c repeats the baseline step at index.
+func (h *holder) recordProgress(c *call, index int) {
 	task := h.baseline[index].Task
 	if task != h.lastTask {
 		h.lastTask, h.switchTime = task, h.clock.time
@@ -51,11 +75,8 @@ func (h *holder) admitCall(c *call) bool {
 	h.stepTimes[task], h.hasEndTime = h.clock.time, false
 	if h.heldCall != nil {
 		h.result.ReorderedCount++
-		c.isReordered = true
-	} else if _, isPlanned := slices.BinarySearch(h.StepIndexes, index); isPlanned {
-		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index}, true
+		h.lastReorderedIndex, c.isReordered = max(h.lastReorderedIndex, index), true
 	}
-	return h.heldCall != c
 }
 
 // hasExpired reports whether the other tasks have had enough time to run before h.heldCall.
@@ -70,19 +91,50 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 		h.clock.startTick(tasks)
 	}
 	h.clock.advanceTime(tasks, h.heldCall.task)
-	return h.clock.time >= h.endTime
+	if h.clock.time < h.endTime || h.awaitTimeouts(tasks) {
+		return false
+	}
+	for _, gap := range h.measureGaps(h.result.StepIndex) {
+		h.result.IsShortened = h.result.IsShortened || h.clock.time < h.startTime+gapFactor*gap.next
+	}
+	return true
 }
 
-// computeEndTime returns h.endTime. Holds share the wait for a distant step, so their sum is linear in the duration of
-// the baseline.
+// awaitTimeouts reports whether it has extended the hold past the timeouts of the calls in which other tasks wait. It does
+// so once per hold, because a task may repeat such a call forever.
+func (h *holder) awaitTimeouts(tasks map[int]*task) bool {
+	if h.isExtended || h.computeEndTime() == h.clock.time {
+		return false
+	}
+	var extension time.Duration
+	for _, other := range tasks {
+		if timeout := other.readTimeout(); timeout <= maxAwaitedTimeout {
+			extension = max(extension, timeout)
+		}
+	}
+	if extension == 0 || !h.AwaitsTimeouts || h.extensionTime+extension > maxExtensionTime {
+		h.result.HasPendingTimeout = extension > 0
+		return false
+	}
+	h.isExtended, h.timeoutsEnd, h.hasEndTime = true, h.clock.time+extension, false
+	h.extensionTime += extension
+	return true
+}
+
+// computeEndTime returns h.endTime. Without Plan.IsStrict, holds share the wait for a distant step, so their sum is linear in the duration of
+// the baseline. It returns the current time only if no step is left to run during the hold.
 func (h *holder) computeEndTime() time.Duration {
 	gaps, endTime := h.measureGaps(h.result.StepIndex), h.clock.time
 	if len(gaps) == 0 || h.ReorderedLimit > 0 && h.result.ReorderedCount >= h.ReorderedLimit {
 		return endTime
 	}
+	waitStart := h.switchTime
+	if h.IsStrict {
+		waitStart = max(waitStart, h.startTime)
+	}
 	for task, gap := range gaps {
-		endTime = max(endTime, h.clock.time+gapFactor*gap.adjacent, h.switchTime+gapFactor*gap.next,
-			h.stepTimes[task]+gap.own)
+		endTime = max(endTime, h.clock.time+gapFactor*gap.adjacent, waitStart+gapFactor*gap.next,
+			h.stepTimes[task]+gap.own, h.timeoutsEnd)
 	}
 	return endTime + h.HoldTime
 }
@@ -101,5 +153,10 @@ func (t *tracer) updateHold(isIdle bool) {
 		h.result.IsAwaited = state == awaitingState && h.result.ReorderedCount == 0 && !t.hasPeers(h.heldCall.task)
 		t.summary.Holds = append(t.summary.Holds, h.result)
 	}
-	t.queuedCalls, h.heldCall = append(t.queuedCalls, h.heldCall), nil
+	if h.heldCall.step.Op == StartOp {
+		resumeTask(h.heldCall.task)
+	} else {
+		t.queuedCalls = append(t.queuedCalls, h.heldCall)
+	}
+	h.heldCall = nil
 }

@@ -49,6 +49,23 @@ func (c *call) prepareEntryChange(target operand) {
 	}
 }
 
+// prepareCommonMount precedes a link or a rename. If that succeeds, a rerun needs both names on one mount, so the private
+// copy starts at their common ancestor.
+func (c *call) prepareCommonMount(source, destination operand) {
+	if c.Rerun != nil || !path.IsAbs(source.absolutePath) {
+		return
+	}
+	c.handleResult = func(int64) {
+		ancestor := path.Dir(source.absolutePath)
+		for ancestor != "/" && !strings.HasPrefix(destination.absolutePath, ancestor+"/") {
+			ancestor = path.Dir(ancestor)
+		}
+		if c.FindRoot(ancestor).Server == Untraced {
+			c.summary.ChangedDirectories[ancestor] = true
+		}
+	}
+}
+
 // prepareCreation precedes a call that fails if target exists.
 func (c *call) prepareCreation(target operand) {
 	if target.getType() == 0 {

@@ -48,11 +48,8 @@ func init() {
 }
 
 // startLauncher returns the ID of a traced launcher. Unlike PTRACE_TRACEME, PTRACE_SEIZE keeps job control working.
-func startLauncher(request Request, directory string) (int, error) {
-	variables, err := installLibrary(request)
-	if err != nil {
-		return 0, err
-	}
+// variables override those of the request in directory.
+func startLauncher(directory string, variables []string) (int, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return 0, err
@@ -77,27 +74,6 @@ func startLauncher(request Request, directory string) (int, error) {
 	}
 	_, err = writer.WriteString(strings.Join(variables, "\x00"))
 	return id, err
-}
-
-// installLibrary returns the variables that load request.PreloadedLibrary. They name a file in this process's memory,
-// which loads whatever the name and the mount options of TMPDIR.
-func installLibrary(request Request) ([]string, error) {
-	if len(request.PreloadedLibrary) == 0 {
-		return nil, nil
-	}
-	descriptor, err := unix.MemfdCreate("crashcut-library", unix.MFD_CLOEXEC)
-	if err == nil {
-		_, err = unix.Write(descriptor, request.PreloadedLibrary)
-	}
-	values := map[string]string{}
-	for _, variable := range request.Environment {
-		name, value, _ := strings.Cut(variable, "=")
-		values[name] = value
-	}
-	return []string{
-		fmt.Sprintf("LD_PRELOAD=%s:/proc/%d/fd/%d", values["LD_PRELOAD"], os.Getpid(), descriptor),
-		"ASAN_OPTIONS=verify_asan_link_order=0:" + values["ASAN_OPTIONS"],
-	}, err
 }
 
 // executeProgram is the body of the launcher. The program then stops at each call of listCallTypes.

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -40,10 +42,13 @@ func newMatcher(baseline []Step) *matcher {
 	}
 	outputLengths, endTimes := map[string]int64{}, map[string]time.Duration{}
 	for index, step := range baseline {
-		m.previousEndTimes, endTimes[step.Task] = append(m.previousEndTimes, endTimes[step.Task]), step.EndTime
+		m.previousEndTimes = append(m.previousEndTimes, endTimes[step.Task])
 		outputLengths[step.Task] += step.OutputLength
 		m.outputEnds = append(m.outputEnds, outputLengths[step.Task])
-		m.taskQueues[step.Task], m.hasPath[step.Path] = append(m.taskQueues[step.Task], index), true
+		if step.Op != StartOp {
+			endTimes[step.Task] = step.EndTime
+			m.taskQueues[step.Task], m.hasPath[step.Path] = append(m.taskQueues[step.Task], index), true
+		}
 		for _, key := range step.listKeys() {
 			m.queues[key] = append(m.queues[key], index)
 		}
@@ -59,11 +64,11 @@ func (m *matcher) trimQueue(queue []int) []int {
 }
 
 // matchStep returns the index of the baseline step that step repeats, or trace.None. A path that the baseline has too
-// is not random, so it matches no other.
+// is not random, so it matches no other, and neither does the process of a start.
 func (m *matcher) matchStep(step Step) int {
 	for _, key := range step.listKeys() {
 		m.queues[key] = m.trimQueue(m.queues[key])
-		if queue := m.queues[key]; len(queue) > 0 && (key.path != "" || !m.hasPath[step.Path]) {
+		if queue := m.queues[key]; len(queue) > 0 && (key.path != "" || !m.hasPath[step.Path] && step.Op != StartOp) {
 			m.isMatched[queue[0]] = true
 			return queue[0]
 		}
@@ -94,16 +99,43 @@ type taskGaps struct {
 	own time.Duration
 }
 
-// measureGaps returns an entry for each task with unmatched steps, other than that of baseline[heldIndex].
+// measureStartGap returns the time in the baseline from the start at heldIndex to the next unmatched step of a task that
+// does not descend from the started one, and whether there is such a step.
+func (m *matcher) measureStartGap(heldIndex int) (time.Duration, bool) {
+	held := m.baseline[heldIndex]
+	for index := heldIndex + 1; index < len(m.baseline); index++ {
+		if step := m.baseline[index]; !m.isMatched[index] && step.Op != StartOp && !step.DescendsFrom(held.Task) {
+			return step.EndTime - held.StartTime, true
+		}
+	}
+	return 0, false
+}
+
+// DescendsFrom reports whether s belongs to task, or to one that task has created directly or indirectly.
+func (s Step) DescendsFrom(task string) bool { return strings.HasPrefix(s.Task+".", task+".") }
+
+// measureGaps returns an entry for each task with unmatched steps. The task of baseline[heldIndex] has one only if it may
+// belong to a pool, which can give its next step to another task.
 func (m *matcher) measureGaps(heldIndex int) map[string]taskGaps {
 	held, ownNextIndex := m.baseline[heldIndex], len(m.baseline)
+	gapsByTask := map[string]taskGaps{}
+	if held.Op == StartOp {
+		if gap, hasGap := m.measureStartGap(heldIndex); hasGap {
+			gapsByTask[held.Task] = taskGaps{adjacent: gap}
+		}
+		return gapsByTask
+	}
+	isPending := func(index int) bool { return index > heldIndex && !m.isMatched[index] }
+	ownQueue := m.taskQueues[held.Task]
+	if position := slices.IndexFunc(ownQueue, isPending); position >= 0 && held.HasPeers && held.Launcher == "" {
+		gapsByTask[held.Task] = taskGaps{adjacent: m.baseline[ownQueue[position]].EndTime - held.StartTime}
+	}
 	for _, index := range m.taskQueues[held.Task] {
 		if index > heldIndex && m.baseline[index].Op != trace.Mark {
 			ownNextIndex = index
 			break
 		}
 	}
-	gapsByTask := map[string]taskGaps{}
 	for task, queue := range m.taskQueues {
 		queue = m.trimQueue(queue)
 		m.taskQueues[task] = queue

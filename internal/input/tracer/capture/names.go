@@ -3,7 +3,9 @@
 package capture
 
 import (
+	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +48,7 @@ func decodeOpen(a argument) func(*call) {
 			c.rejectCall("the FIFO %s is outside the sandbox", target.absolutePath)
 			c.denyCall(unix.EACCES)
 		case !canChange:
+		case target.isTraced() && target.getType() == unix.S_IFIFO: // Its creation is refused, and its open may wait for a step.
 		case !target.isTraced() && target.getType() == 0 && flags&unix.O_CREAT != 0:
 			c.prepareEntryChange(target)
 		case !target.isTraced():
@@ -80,16 +83,11 @@ func decodeCreation(op trace.Op, a argument) func(*call) {
 	}
 }
 
-// barrierPath is what preload/mpi_collectives.c tries to remove before and after a barrier.
-const barrierPath = "/crashcut/barrier"
-
 // decodeRemoval returns the decoder of unlink or rmdir. The type of the file tells which of them can succeed.
 func decodeRemoval(a argument) func(*call) {
 	return func(c *call) {
 		target, op := c.findOperand(a), trace.Unlink
-		if target.absolutePath == barrierPath {
-			c.task.process.barrierPhase++
-		}
+		c.handleLibraryNotice(target.absolutePath)
 		var entries []os.DirEntry
 		if target.getType() == unix.S_IFDIR {
 			op = trace.Rmdir
@@ -97,6 +95,10 @@ func decodeRemoval(a argument) func(*call) {
 		}
 		if len(entries) == 0 && target.getType() != 0 {
 			c.prepareEntryChange(target)
+		}
+		if target.isTraced() && target.Path == "/" {
+			c.rejectRootChange(target)
+			return
 		}
 		c.declareNameEvent(target, trace.Event{Op: op})
 	}
@@ -108,9 +110,14 @@ func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, fl
 		flags, a := c.getArgument(flagsIndex), sourceArgument
 		a.followsLastLink = op == trace.Link && flags&unix.AT_SYMLINK_FOLLOW != 0
 		switch source, destination := c.findOperand(a), c.findOperand(destinationArgument); {
+		case op == trace.Rename && c.containsRoot(source):
+			c.rejectRootChange(source)
+		case op == trace.Rename && c.containsRoot(destination):
+			c.rejectRootChange(destination)
 		case !source.isTraced() && !destination.isTraced():
 			c.prepareEntryChange(source)
 			c.prepareEntryChange(destination)
+			c.prepareCommonMount(source, destination)
 		case source.Server != destination.Server:
 			c.handleResult = func(int64) {
 				const format = "%s and %s are not on one server; trace a directory that holds both, or exclude both"
@@ -125,6 +132,21 @@ func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, fl
 		default:
 			c.declareNameEvent(source, trace.Event{Op: op, NewPath: destination.Path})
 		}
+	}
+}
+
+// containsRoot reports whether target is a traced directory or one of its ancestors.
+func (c *call) containsRoot(target operand) bool {
+	return slices.ContainsFunc(c.Roots, func(root string) bool {
+		_, isInside := GetRelativePath(target.absolutePath, root)
+		return isInside && target.absolutePath != ""
+	})
+}
+
+// rejectRootChange makes the success of c an error, because calls are located by the paths of the traced directories.
+func (c *call) rejectRootChange(target operand) {
+	c.handleResult = func(int64) {
+		c.rejectCall("removing or renaming %s, which is or contains a traced directory, is not modelled; trace its parent", target.absolutePath)
 	}
 }
 
@@ -147,13 +169,21 @@ func (c *call) rejectOuterLink(target operand) {
 		return
 	}
 	c.handleResult = func(int64) {
-		_ = c.WalkFiles(func(absolutePath string, _ Location) error { // The final snapshot reports an unreadable directory.
-			if readLinkStatus(absolutePath).getKey() == target.getKey() {
-				c.rejectCall("%s is a hard link to %s; trace both names, or exclude both", target.absolutePath, absolutePath)
-			}
-			return nil
-		})
+		if err := c.findOuterLinkError(target.absolutePath, target.getKey()); err != nil {
+			c.rejectCall("%v", err)
+		}
 	}
+}
+
+// findOuterLinkError returns an error if the file with key, which is at the untraced outerPath, also has a traced name.
+func (t *tracer) findOuterLinkError(outerPath string, key FileKey) (err error) {
+	_ = t.WalkFiles(func(absolutePath string, _ Location) error { // The final snapshot reports an unreadable directory.
+		if err == nil && readLinkStatus(absolutePath).getKey() == key {
+			err = fmt.Errorf("%s is a hard link to %s; trace both names, or exclude both", outerPath, absolutePath)
+		}
+		return nil
+	})
+	return err
 }
 
 func (c *call) createSpecialFile(target operand) {
@@ -162,7 +192,15 @@ func (c *call) createSpecialFile(target operand) {
 }
 
 func decodeMknod(a argument) func(*call) {
-	return func(c *call) { c.createSpecialFile(c.findOperand(a)) }
+	return func(c *call) {
+		target := c.findOperand(a)
+		if fileType := c.getArgument(a.pathIndex+1) & unix.S_IFMT; fileType != 0 && fileType != unix.S_IFREG {
+			c.createSpecialFile(target)
+			return
+		}
+		c.prepareCreation(target)
+		c.declareNameEvent(target, trace.Event{Op: trace.Create})
+	}
 }
 
 func decodeBind(c *call) {

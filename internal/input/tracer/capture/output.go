@@ -15,14 +15,14 @@ var launcherPattern = regexp.MustCompile(
 
 // declareOutput handles a write to target, which is not a traced file.
 func (c *call) declareOutput(target operand, readData func(length int64) []byte) {
+	target.absolutePath = "/dev/stdout" // Each run has another terminal, and other pipes.
 	if target.getKey() == c.output {
-		target.absolutePath = "/dev/stdout" // Each run has another terminal.
 		c.declareStep(trace.Mark, target, func(length int64) { c.addOutput(readData(length)) })
 	} else if c.isRankOutput[target.getKey()] {
-		c.handleResult = func(length int64) {
-			c.summary.RankOutputs = append(c.summary.RankOutputs, c.newStep(trace.Mark, target))
+		c.awaitsLauncher = true
+		c.declareStep(trace.Mark, target, func(length int64) {
 			c.addRecord(RankOutputRecord, target.getKey(), trace.Event{Op: trace.Mark, Data: readData(length)})
-		}
+		})
 	}
 }
 

@@ -34,7 +34,7 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_CLOSE] = callType{"close", decodeClose(0)}
 		callTypes[unix.SYS_DUP3] = callType{"dup3", decodeClose(1)}
 	}
-	if request.RecordsInput {
+	if request.RecordsInput || request.Rerun == nil && len(listInheritedStreams()) > 0 {
 		callTypes[unix.SYS_READ] = callType{"read", decodeRead}
 		callTypes[unix.SYS_READV] = callType{"readv", decodeRead}
 	}

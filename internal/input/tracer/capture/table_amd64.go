@@ -8,6 +8,10 @@ import (
 
 const pauseCall, vforkCall = unix.SYS_PAUSE, unix.SYS_VFORK
 
+const pollCall, selectCall, epollWaitCall = unix.SYS_POLL, unix.SYS_SELECT, unix.SYS_EPOLL_WAIT
+
+func getStackPointer(registers *unix.PtraceRegs) *uint64 { return &registers.Rsp }
+
 // listLegacyCallTypes returns the part of listCallTypes that newer architectures lack.
 func listLegacyCallTypes(request Request) map[uint64]callType {
 	callTypes := map[uint64]callType{

@@ -33,6 +33,10 @@ type task struct {
 	process    *process
 	childCount int
 	hasStopped bool
+	// blocksParent is set from a vfork until the execve.
+	blocksParent bool
+	// startIndexes holds the indexes of the task's starts in Summary.Steps.
+	startIndexes []int
 	// isSuspended is whether a signal such as SIGSTOP has stopped the task.
 	isSuspended bool
 	// outputLength counts the bytes that the task has printed.
@@ -51,9 +55,11 @@ const (
 	runnableState taskState = iota
 	// lockedState is a wait for a futex or a file lock.
 	lockedState
-	// awaitingState is a wait for a child, a signal or a pipe.
+	// awaitingState is a wait for a child, a signal or a pipe between traced processes.
 	awaitingState
 )
+
+const futexCommandMask, futexWait, futexWaitBitset = 0x7f, 0, 9
 
 // readTaskFile returns "" if the task has ended.
 func readTaskFile(taskID int, name string) string {
@@ -67,14 +73,14 @@ func readTimesliceCount(taskID int) (count int64) {
 	return count
 }
 
-func (t *task) readState() taskState {
+// readState takes the files that untraced processes may use.
+func (t *task) readState(isInherited map[FileKey]bool) taskState {
 	var number int
 	var first, second, third, fourth uint64
 	_, err := fmt.Sscan(readTaskFile(t.id, "syscall"), &number, &first, &second, &third, &fourth)
 	if err != nil || t.process == nil || t.process.hasTimer {
 		return runnableState
 	}
-	const futexCommandMask, futexWait, futexWaitBitset = 0x7f, 0, 9
 	state, expectedLetter := runnableState, "S"
 	switch number {
 	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, pauseCall:
@@ -82,7 +88,9 @@ func (t *task) readState() taskState {
 	case vforkCall, unix.SYS_CLONE, unix.SYS_CLONE3:
 		state, expectedLetter = awaitingState, "D"
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV:
-		if readStatus(ptrace.GetDescriptorPath(t.id, int32(first))).getType() == unix.S_IFIFO {
+		linkPath := ptrace.GetDescriptorPath(t.id, int32(first))
+		// Any process can open a FIFO with a name.
+		if target, _ := os.Readlink(linkPath); strings.HasPrefix(target, "pipe:") && !isInherited[readStatus(linkPath).getKey()] {
 			state = awaitingState
 		}
 	case unix.SYS_FUTEX:
@@ -108,7 +116,7 @@ func (t *tracer) sampleOtherTasks(caller *task) taskState {
 			if other == caller {
 				continue
 			}
-			if state = min(state, other.readState()); state == runnableState {
+			if state = min(state, other.readState(t.isInherited)); state == runnableState {
 				return state
 			}
 			timesliceCounts[index] += readTimesliceCount(other.id)

@@ -53,6 +53,12 @@ type tracer struct {
 	journal         journalWriter
 
 	input, output FileKey
+	// isInherited holds the files that the tracer has inherited, whose other users are not traced.
+	isInherited map[FileKey]bool
+	// inheritedStreams is empty in a rerun.
+	inheritedStreams map[FileKey]int
+	// libraryPath is that of Request.PreloadedLibrary, or "".
+	libraryPath string
 	// isRankOutput holds the standard outputs that an MPI launcher has given to its ranks.
 	isRankOutput map[FileKey]bool
 	// hasSharedMapping is set once any process has had a shared mapping of a traced file.
@@ -80,7 +86,14 @@ func runTracer(request Request, directory string) error {
 	if err := t.prepareFiles(directory); err != nil {
 		return err
 	}
-	if t.rootID, err = startLauncher(request, directory); err != nil {
+	if t.isInherited, err = listInheritedFiles(); err != nil {
+		return err
+	}
+	t.summary.IsBarrierCaller = map[string]bool{}
+	if t.libraryPath, err = installLibrary(request.PreloadedLibrary); err != nil {
+		return err
+	}
+	if t.rootID, err = startLauncher(directory, listPreloadVariables(request.Environment, t.libraryPath)); err != nil {
 		return err
 	}
 	t.tasks = map[int]*task{t.rootID: {id: t.rootID, name: "0", process: &process{name: "0"}, hasStopped: true}}
@@ -91,6 +104,11 @@ func runTracer(request Request, directory string) error {
 	t.recordStores()
 	if held := t.holder.heldCall; held != nil {
 		t.discardCalls(held.task)
+	}
+	if t.Rerun != nil && t.summary.Error == "" {
+		t.summary.UnreachedStarts = slices.DeleteFunc(slices.Clone(t.Rerun.StepIndexes), func(index int) bool {
+			return t.holder.isMatched[index] || t.Rerun.Baseline[index].Op != StartOp
+		})
 	}
 	return errors.Join(writer.Flush(), file.Close(), t.dataWriter.Flush(), dataFile.Close(),
 		writeValue(filepath.Join(directory, summaryName), t.summary))
@@ -104,7 +122,10 @@ func (t *tracer) prepareFiles(directory string) error {
 		for _, root := range t.Roots {
 			t.summary.RootCopies = append(t.summary.RootCopies, t.journal.copyPath(root))
 		}
-		t.summary.InheritedFiles = map[int]InheritedFile{}
+		t.summary.InheritedFiles, t.inheritedStreams = map[int]InheritedFile{}, listInheritedStreams()
+		if err := t.rejectInheritedLink(unix.Stderr); err != nil {
+			return fmt.Errorf("standard error: %w", err)
+		}
 		if err := errors.Join(t.saveDescriptor(unix.Stdin), visitInheritedDescriptors(t.saveDescriptor)); err != nil {
 			return err
 		}
@@ -209,12 +230,13 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 		// A killed task skips the stop at the return, but its registers have the result at its exit.
 		t.finishCall(current)
 		if cause == unix.PTRACE_EVENT_EXIT {
+			t.completeStarts(current)
 			t.handleExit(current)
 		}
 		resumeTask(current)
 	case !current.hasStopped:
 		if current.hasStopped = true; current.process != nil {
-			resumeTask(current)
+			t.startTask(current)
 		}
 	case cause == unix.PTRACE_EVENT_SECCOMP:
 		t.beginCall(current)
@@ -226,8 +248,11 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 	case cause != 0:
 		if id, err := unix.PtraceGetEventMsg(current.id); err == nil && cause == unix.PTRACE_EVENT_EXEC {
 			t.replaceProgram(current, t.getTask(int(id)))
+			t.restoreLibrary(current)
+			t.startTask(current)
+			return
 		} else if err == nil {
-			t.addChild(current, int(id))
+			t.addChild(current, int(id), cause == unix.PTRACE_EVENT_VFORK)
 		}
 		resumeTask(current)
 	default:
@@ -236,18 +261,19 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 }
 
 // addChild names a new task, and resumes it if its first stop has arrived earlier.
-func (t *tracer) addChild(parent *task, childID int) {
+func (t *tracer) addChild(parent *task, childID int, blocksParent bool) {
 	if !strings.Contains(readTaskFile(childID, "status"), fmt.Sprintf("\nTracerPid:\t%d\n", os.Getpid())) {
 		return // Its end has already been reported.
 	}
 	child := t.getTask(childID)
+	child.blocksParent = blocksParent
 	parent.childCount++
 	child.name, child.process = fmt.Sprint(parent.name, ".", parent.childCount), parent.process
 	if unix.Access(fmt.Sprint(ptrace.GetTaskDirectory(parent.id), "/task/", childID), unix.F_OK) != nil {
 		child.process = &process{name: child.name, program: parent.process.program, parent: parent.process}
 	}
 	if child.hasStopped {
-		resumeTask(child)
+		t.startTask(child)
 	}
 }
 
@@ -256,7 +282,7 @@ func (t *tracer) handleExit(current *task) {
 	for text := range strings.FieldsSeq(readTaskFile(current.id, "children")) {
 		childID, _ := strconv.Atoi(text) // The kernel has formatted it.
 		if child := t.tasks[childID]; child == nil || child.process == nil {
-			t.addChild(current, childID)
+			t.addChild(current, childID, false)
 		}
 	}
 }
@@ -264,6 +290,7 @@ func (t *tracer) handleExit(current *task) {
 // replaceProgram handles an execve of caller, which continues with the ID of leader.
 func (t *tracer) replaceProgram(leader, caller *task) {
 	p := leader.process
+	leader.blocksParent = false
 	if launcherPattern.MatchString(p.program) && !launcherPattern.MatchString(caller.nextProgram) {
 		t.summary.HasRanks = true
 		t.isRankOutput[readStatus(ptrace.GetDescriptorPath(leader.id, 1)).getKey()] = true
@@ -319,7 +346,7 @@ func (t *tracer) startQueuedCall() {
 		}
 		if c.step.Op != 0 {
 			t.recordStores()
-			if !c.step.IsPureSync {
+			if !c.step.IsPureSync && !c.awaitsLauncher {
 				t.activeCall = c
 			}
 			c.startRecordCount, c.step.HasPeers = cmp.Or(c.startRecordCount, t.recordCount), t.hasPeers(c.task)

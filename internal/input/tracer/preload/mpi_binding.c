@@ -50,7 +50,7 @@ static void *find_symbol(const char *name) {
 
 // The predefined values. They are 0 until MPI_Init has returned.
 static word world_communicator, self_communicator, packed_type, in_place;
-static int has_integer_handles;
+static int has_integer_handles, is_spawned;
 
 // Ends the rank unless is_supported. After a run that ends here, the tracer tests the installed library instead.
 static void require_support(int is_supported, const char *feature) {
@@ -66,10 +66,14 @@ static word find_handle(const char *open_mpi_name, word mpich_handle) {
 }
 
 static void load_handles(void) {
-	enum { MPICH_WORLD = 0x44000000, MPICH_SELF = 0x44000001, MPICH_PACKED = 0x4c00010f };
+	enum { MPICH_WORLD = 0x44000000, MPICH_SELF = 0x44000001, MPICH_PACKED = 0x4c00010f, MPICH_NULL = 0x04000000 };
 	self_communicator = find_handle("ompi_mpi_comm_self", MPICH_SELF);
 	packed_type = find_handle("ompi_mpi_packed", MPICH_PACKED);
 	has_integer_handles = self_communicator == MPICH_SELF;
 	in_place = has_integer_handles ? -1 : 1;
+	word parent = 0;
+	CALL(Comm_get_parent, &parent);
+	is_spawned = parent != find_handle("ompi_mpi_comm_null", MPICH_NULL);
+	rmdir("/crashcut/initialized");
 	world_communicator = find_handle("ompi_mpi_comm_world", MPICH_WORLD);
 }

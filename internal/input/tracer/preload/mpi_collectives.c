@@ -251,11 +251,12 @@ RELAX(Reduce_scatter_block, Ireduce_scatter_block, f, g, if (narrow_count(&call,
 RELAX_FUNCTION(Scan, f, 0, return reduce_prefix(&call, a, b, narrow_count(&call, c), d, e, 1))
 RELAX_FUNCTION(Exscan, f, 0, return reduce_prefix(&call, a, b, narrow_count(&call, c), d, e, 0))
 
-// Reports the entry and the return of a barrier of all ranks to the tracer.
+// Reports the entry and the return of a barrier of all ranks to the tracer. A spawned job has a world of its own, so
+// its barriers say nothing about the first job.
 static int run_barrier(word communicator) {
 	enum { UNEQUAL = 3 };
 	int relation = UNEQUAL;
-	if (world_communicator != 0) CALL(Comm_compare, communicator, world_communicator, &relation);
+	if (world_communicator != 0 && !is_spawned) CALL(Comm_compare, communicator, world_communicator, &relation);
 	if (relation != UNEQUAL) rmdir("/crashcut/barrier");
 	int result = CALL(Barrier, communicator);
 	if (relation != UNEQUAL) rmdir("/crashcut/barrier");

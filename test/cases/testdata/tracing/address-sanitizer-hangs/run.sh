@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: `trace` never ends for a program that is built with `-fsanitize=address`
 # requires: cc
-# known-bug
 # A program that is built with -fsanitize=address must be traced or refused, and must not hang.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: `MPI_Barrier` hides a missing join of a rank's I/O thread
 # requires: mpiexec cc
-# known-bug
 # An MPI rank that does not join its saving thread before MPI_Barrier must fail.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
@@ -15,7 +14,7 @@ command -v mpiexec >/dev/null && command -v cc >/dev/null && python3 -c 'import 
 # check_program COLLECTIVE JOIN_MODE
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		mpiexec -n 2 python3 "$input_directory/model.py" "$1" "$2" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
 	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?

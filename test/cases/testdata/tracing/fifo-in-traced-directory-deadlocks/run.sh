@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `trace` deadlocks on a FIFO in a traced directory instead of refusing it
-# known-bug
 # A pipeline through a FIFO in a traced directory must be refused by name, and must not deadlock.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

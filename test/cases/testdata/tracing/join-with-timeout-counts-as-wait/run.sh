@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Known: a wait with a timeout counts as a real wait
 # requires: python3
-# known-bug
 # A program that joins its saving thread with a timeout, and then reports success regardless, must fail.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

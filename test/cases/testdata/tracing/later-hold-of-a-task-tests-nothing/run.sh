@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: After one hold has let the other tasks finish, the task's later holds test nothing, but count as held
-# known-bug
 # A backup that can run between another process's truncate and write must fail; both calls are reported as held.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

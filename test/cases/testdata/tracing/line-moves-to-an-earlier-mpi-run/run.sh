@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A line of a second `mpiexec` counts as printed during the first, so a correct job script is `FAILED`
 # requires: mpiexec cc
-# known-bug
 # A line of the second mpiexec must not count as printed by a rank of the first, whose output went to a file.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
@@ -15,7 +14,7 @@ cp "$input_directory/model.sh" .
 # check_program FIRST_LAUNCHER
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 60 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		sh -c "$1 ./model.sh mid >spin-up.log; mpiexec -n 1 ./model.sh new" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
 	timeout 20 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?

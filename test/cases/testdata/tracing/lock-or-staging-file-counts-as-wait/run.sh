@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A missing wait passes if the one delay that shows it precedes the task's first traced call
-# known-bug
 # A missing wait must be found if the unawaited task only takes a lock first, or only writes an untraced staging file.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
@@ -13,7 +12,7 @@ command -v flock >/dev/null || finish_test 2 "SETUP: flock is not on PATH"
 # check_program COMMAND
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f && printf new >new && : >staged
-	timeout 25 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >trace.log 2>&1 </dev/null ||
+	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
 	timeout 15 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A log line after a write hides the missing wait for that write
-# known-bug
 # A missing wait for a write must be found although the writer then appends a line to a log.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: The line of a task that only prints is never held, so a missing wait for it passes
-# known-bug
 # A line that a background process prints must be held, like one that a process with file calls prints.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

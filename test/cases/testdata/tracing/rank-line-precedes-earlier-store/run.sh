@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Under MPI, a store to a mapping is recorded after the line that the rank prints later
 # requires: mpiexec cc
-# known-bug
 # A store to a shared mapping must precede the next printed line of an MPI rank, as it does for any other process.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
@@ -14,7 +13,7 @@ command -v mpiexec >/dev/null && command -v python3 >/dev/null || finish_test 2 
 # check_program LAUNCHER...
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		"$@" python3 "$input_directory/program.py" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
 	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?

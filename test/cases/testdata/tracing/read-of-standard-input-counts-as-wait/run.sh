@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A read of the standard input counts as a wait for a child: a missing `wait` is `PASSED`
-# known-bug
 # A parent that reads its next command from a pipe, and never waits for its child's sync, must not pass.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A rename between two untraced directories fails with `EXDEV` in reruns, so a missing wait passes
 # requires: python3
-# known-bug
 # A rename between two untraced directories of one file system must not prevent the reruns.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: While the parent of a traced directory has another name, all calls in it are dropped: a broken program is `PASSED`, a correct one `FAILED`
-# known-bug
 # Calls that a program makes while it has renamed the parent of a traced directory must be recorded or refused.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct program is `FAILED` if an input is a process substitution, `<(...)`
-# known-bug
 # A correct program whose inputs are process substitutions must not fail in a rerun that lacks those inputs.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

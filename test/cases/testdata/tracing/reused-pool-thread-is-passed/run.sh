@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A missing wait is `PASSED` if a thread pool or the Go scheduler has put both calls on one thread
 # requires: python3
-# known-bug
 # Two unordered jobs of a thread pool must not pass because one worker has run both in the first run.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

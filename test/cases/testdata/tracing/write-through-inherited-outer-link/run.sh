@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Known: a write through an inherited descriptor of an outside hard link is `PASSED`
 # requires: python3
-# known-bug
 # A write through an inherited descriptor of a hard link outside the traced directory must be refused or found.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)

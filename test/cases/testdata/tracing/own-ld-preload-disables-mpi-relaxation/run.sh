@@ -1,0 +1,49 @@
+#!/bin/bash
+# A missing barrier must not be hidden silently if the job script sets LD_PRELOAD, as for an I/O profiler.
+# requires: cc mpicc mpiexec
+# Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
+finish_test() { echo "$2"; exit "$1"; }
+command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
+work_directory=$(mktemp -d) && cd "$work_directory" || finish_test 2 "SETUP: mktemp failed"
+trap 'kill $process_ids 2>/dev/null; wait; cd / && rm -rf "$work_directory"' EXIT
+export MPICH_CC=cc OMPI_CC=cc OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 HYDRA_IFACE=lo OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,sm
+export PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe PRTE_MCA_hwloc_default_binding_policy=none
+cat >model.c <<'E'
+#include <mpi.h>
+#include <stdio.h>
+int main(int argument_count, char **arguments) {
+	int rank, mode = MPI_MODE_WRONLY | MPI_MODE_CREATE;
+	MPI_File file;
+	MPI_Init(&argument_count, &arguments);
+	MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+	if (MPI_File_open(MPI_COMM_WORLD, "data/field", mode, MPI_INFO_NULL, &file) != MPI_SUCCESS) return 1;
+	MPI_File_write_at(file, 4096 * rank, "data", 4, MPI_CHAR, MPI_STATUS_IGNORE);
+	MPI_File_sync(file);
+	MPI_File_close(&file);
+	// The bug: no MPI_Barrier precedes this line.
+	if (rank == 0) puts("saved");
+	return MPI_Finalize();
+}
+E
+cat >check.star <<'E'
+def check(io):
+    if io.reached("saved") and io.read_file("/disk/field") != io.read_file("/.final/disk/field"):
+        fail("the saved field is damaged")
+E
+mpicc model.c -o model || finish_test 2 "SETUP: mpicc failed"
+check_mode() {
+	rm -rf data && mkdir data
+	crashcut trace --server disk=data --exclude '*.locktest.*' --checker check.star --output "$1.trace" -- sh -c "$2 mpiexec -n 2 ./model" >trace.log 2>&1 ||
+		finish_test 2 "SETUP: $(cat trace.log)"
+	crashcut check --quiet "$1.trace" >check.log 2>&1
+	status=$?
+	grep -E '^[A-Z]+ |MPI' check.log
+	return $status
+}
+echo 'int profiler;' | cc -shared -fPIC -x c - -o profiler.so || finish_test 2 "SETUP: cc failed"
+check_mode appended 'LD_PRELOAD=$LD_PRELOAD:$PWD/profiler.so'
+[ $? = 1 ] || finish_test 2 "CONTROL: the missing barrier is not found if the script appends to LD_PRELOAD"
+if check_mode replaced 'LD_PRELOAD=$PWD/profiler.so' && ! grep -q 'installed MPI' check.log; then
+	finish_test 1 "BUG: the status is 0, and the coverage does not say that the installed MPI library was tested"
+fi
+finish_test 0 "OK"
