@@ -9,6 +9,7 @@
 | `race-advice-names-a-restart` | the text for an unsuccessful search assumed a crash | a rank's error has its own |
 | `cause-names-a-write-of-the-next-step` | the scan skipped the passing interval between two steps | it also tests the crash before the next call at the witness's line |
 | `replay-reports-an-intact-file-as-missing` | a lost file had its last name in the trace | it has the last name that a started call gives it |
+| `shared-copy-loop-cannot-be-accepted` | the lost tail of a sector belonged to only one variant of a call of `restart`, so no rule excluded it | it belongs to every variant of that call |
 | `coverage-names-an-unknown-finding` | the ID was listed before findings were merged | it is listed when the finding is added |
 
 - **Still open:** a finding of `--faults` cannot be accepted; the manual now lists it (`fault-finding-cannot-be-accepted`). A deadlock or a `fail` still has an

@@ -23,8 +23,19 @@ type restartCall struct {
 // listCalls returns the start and the calls that change something, in program order, and the description of each.
 func (e *Evaluation) listCalls() (calls []restartCall, operations []assumption.Operation) {
 	t, losses := e.Table, map[*changelog.Change][]loss{}
+	// The loss of a tail is recorded for only one of the changes that a call makes after different first crashes.
+	type callKey struct {
+		index        int
+		path, offset string
+	}
+	getKey := func(c *changelog.Change) callKey { return callKey{c.CallIndex, c.Call.Path, c.Call.Offset} }
+	tails := map[callKey][]loss{}
 	for _, current := range e.crash.losses {
-		losses[current.change] = append(losses[current.change], current)
+		if key := getKey(current.change); current.isTail && current.change.Kind == changelog.Data {
+			tails[key] = append(tails[key], current)
+		} else {
+			losses[current.change] = append(losses[current.change], current)
+		}
 	}
 	previous := &changelog.Change{CallIndex: -1}
 	for _, change := range e.crash.changes {
@@ -38,7 +49,7 @@ func (e *Evaluation) listCalls() (calls []restartCall, operations []assumption.O
 		hasAny, hasAll := guard.Guard(change.IsPersisted), guard.Guard(change.IsPersisted)
 		if change.Kind == changelog.Data {
 			var keptSectors, keptParts []guard.Guard
-			for _, current := range losses[change] {
+			for _, current := range slices.Concat(losses[change], tails[getKey(change)]) {
 				if keptParts = append(keptParts, t.NewLiteral(current.node).Not()); !current.isTail {
 					keptSectors = append(keptSectors, t.NewLiteral(current.node).Not())
 				}
