@@ -47,7 +47,7 @@ func (c *Controller) BeginExchange(requestCount int) []int {
 }
 
 // listReorderings requires that computeRaces has run, and takes the result of mergeBlocks.
-func (p *phase) listReorderings(blocks order) (reorderings []Reordering) {
+func (p *phase) listReorderings(blocks order, isBounded bool) (reorderings []Reordering) {
 	var racing []*RequestOrder
 	requests := map[*RequestOrder][]int{}
 	for index, step := range p.steps {
@@ -61,18 +61,27 @@ func (p *phase) listReorderings(blocks order) (reorderings []Reordering) {
 		}
 	}
 	for _, exchange := range racing {
-		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks)
+		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks, isBounded)
 	}
 	return reorderings
 }
 
 // appendReorderings takes the indexes of the steps of one exchange. It compares them with whole blocks, because another
 // order can save the preemptions that would split one.
-func (p *phase) appendReorderings(reorderings []Reordering, requests []int, blocks order) []Reordering {
+func (p *phase) appendReorderings(reorderings []Reordering, requests []int, blocks order, isBounded bool) []Reordering {
 	last := requests[len(requests)-1]
 	rank := p.steps[last].rank
 	// successors has, for each request, the conflicting blocks of other ranks that follow no other such block.
 	successors := make([][]int, len(requests))
+	// With a delayed request, a block can go on to any read of its rank without a preemption, even if it now waits.
+	isRead := make([]bool, len(requests)*len(p.states))
+	for index := 0; isBounded && index < len(blocks); index++ {
+		for position, request := range requests {
+			if hasConflict(p.steps[request].Accesses, blocks[index].Accesses) {
+				isRead[position*len(p.states)+blocks[index].rank] = true
+			}
+		}
+	}
 	for later := range blocks {
 		start, end := blocks[later].firstStep, len(p.steps)
 		if later+1 < len(blocks) {
@@ -94,6 +103,9 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 				successors[position] = append(successors[position], later)
 			case slices.ContainsFunc(p.steps[start:end], isSync): // It makes only those writes durable that have arrived.
 				movable = append(movable, position)
+			}
+			if request < start && isRead[position*len(p.states)+blocks[later].rank] {
+				lastObserved = position
 			}
 		}
 		// The rest of its block stays before the preemption, which the search can move only backwards.

@@ -60,7 +60,7 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	}
 	if c.task.Sample == nil && !c.changesReductions() {
 		blocks := c.mergeBlocks()
-		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks)
+		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks, c.task.IsBounded)
 	}
 	if c.task.IsBounded {
 		c.result.Candidates = c.listCandidates(len(c.phases) - 1)
