@@ -108,3 +108,25 @@ func TestErrorThatALinearizationLacksIsUnconfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitInADictionaryEndsAWait(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def run(io, rank):
+    if rank == 1:
+        return [io.create("/a"), io.create("/b")]
+    state = {"left": 2}
+    while state["left"] > 0:
+        state["left"] -= 1
+        if io.exists("/a") and io.exists("/b"):
+            return
+    fail("timeout")
+`
+	var violation error
+	for _, recorded := range recordScript(t, source, workload.Options{NewSelector: newSelector}) {
+		if messages := listRankErrors(recorded); messages != nil {
+			violation = fmt.Errorf("an execution has the errors %q, expected none", messages)
+		}
+	}
+	testutil.ExpectKnownBug(t, "a limit outside a numeric variable is no timeout if the last attempt has a new result", violation)
+}
