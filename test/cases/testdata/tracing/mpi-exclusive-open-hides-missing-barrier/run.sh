@@ -46,8 +46,7 @@ check_mode() {
 check_mode plain
 [ $? = 1 ] || finish_test 2 "CONTROL: the missing barrier is not found without MPI_MODE_EXCL"
 for mode in exclusive append; do
-	if check_mode $mode && ! grep -q 'installed MPI' check.log; then
-		finish_test 1 "BUG: mode $mode has status 0, and the coverage does not say that the installed MPI-IO was tested"
-	fi
+	check_mode $mode
+	[ $? = 1 ] || finish_test 1 "BUG: the missing barrier is not found in mode $mode"
 done
 finish_test 0 "OK"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A missing barrier must not be hidden silently if the job script sets LD_PRELOAD, as for an I/O profiler.
+# A missing barrier must not be hidden if the job script sets LD_PRELOAD, as for an I/O profiler.
 # requires: cc mpicc mpiexec
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 finish_test() { echo "$2"; exit "$1"; }
@@ -43,7 +43,6 @@ check_mode() {
 echo 'int profiler;' | cc -shared -fPIC -x c - -o profiler.so || finish_test 2 "SETUP: cc failed"
 check_mode appended 'LD_PRELOAD=$LD_PRELOAD:$PWD/profiler.so'
 [ $? = 1 ] || finish_test 2 "CONTROL: the missing barrier is not found if the script appends to LD_PRELOAD"
-if check_mode replaced 'LD_PRELOAD=$PWD/profiler.so' && ! grep -q 'installed MPI' check.log; then
-	finish_test 1 "BUG: the status is 0, and the coverage does not say that the installed MPI library was tested"
-fi
+check_mode replaced 'LD_PRELOAD=$PWD/profiler.so'
+[ $? = 1 ] || finish_test 1 "BUG: the missing barrier is not found if the script replaces LD_PRELOAD"
 finish_test 0 "OK"
