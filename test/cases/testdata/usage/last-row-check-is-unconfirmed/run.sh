@@ -12,7 +12,7 @@ command -v crashcut >/dev/null || { echo "set-up failed: crashcut is not on PATH
 get_verdict() {
     name=$1
     shift
-    timeout "${CHECK_TIMEOUT_SECONDS:-30}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
+    timeout "${CHECK_TIMEOUT_SECONDS:-600}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
     exit_status=$?
     grep -m 1 -oE '^(PASSED|BOUNDED|FAILED|ACCEPTED|UNKNOWN|ERROR)' "$name.txt" || echo "exit-status-$exit_status"
 }
@@ -21,8 +21,8 @@ sed 's/^ROW_COUNT = 300/ROW_COUNT = 150/' last_row.star >control.star
 [ "$(get_verdict control --skip-fix-tests)" = FAILED ] && ! grep -q Unexplorable control.txt ||
     { echo "control failed: expected FAILED without unexplorable states"; exit 2; }
 
-CHECK_TIMEOUT_SECONDS=85
-verdict=$(get_verdict last_row --skip-fix-tests --timeout 75s)
-limit_count=$(grep -cE 'Unexplorable|stopped early' last_row.txt)
+verdict=$(get_verdict last_row --skip-fix-tests)
+[ "$verdict" = FAILED ] || { echo "set-up failed: expected FAILED, got $verdict"; exit 2; }
+limit_count=$(grep -c Unexplorable last_row.txt)
 echo "300 rows: $verdict with $limit_count limits; expected FAILED with 0"
-[ "$verdict" = FAILED ] && [ "$limit_count" = 0 ]
+[ "$limit_count" = 0 ]

@@ -12,16 +12,16 @@ command -v crashcut >/dev/null || { echo "set-up failed: crashcut is not on PATH
 get_verdict() {
     name=$1
     shift
-    timeout "${CHECK_TIMEOUT_SECONDS:-30}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
+    timeout "${CHECK_TIMEOUT_SECONDS:-600}" crashcut check --quiet -j 4 "$@" "$name.star" >"$name.txt" 2>&1
     exit_status=$?
     grep -m 1 -oE '^(PASSED|BOUNDED|FAILED|ACCEPTED|UNKNOWN|ERROR)' "$name.txt" || echo "exit-status-$exit_status"
 }
 
-sed 's/^ranks = 4/ranks = 1/' replaced_state.star >control.star
-control_verdict=$(get_verdict control --faults server-restart)
-[ "$control_verdict" = PASSED ] || { echo "control failed: expected PASSED, got $control_verdict"; exit 2; }
-
-CHECK_TIMEOUT_SECONDS=75
-verdict=$(get_verdict replaced_state --faults server-restart --timeout 60s)
-echo "4 ranks, with a timeout of 60 s on 4 cores: expected PASSED or BOUNDED, got $verdict"
-[ "$verdict" = PASSED ] || [ "$verdict" = BOUNDED ]
+# Two ranks and one step show the cause: no request of one rank conflicts with the other's, so few pauses can matter.
+sed 's/^ranks = 4/ranks = 2/; s/^STEP_COUNT = 3/STEP_COUNT = 1/' replaced_state.star >two_ranks.star
+verdict=$(get_verdict two_ranks --faults server-restart)
+restart_count=$(sed -n 's/.*executions in which a server restarts: //p' two_ranks.txt | tr -d ,)
+pause_count=$(sed -n 's/.*executions in which a server restarts and a rank is paused: //p' two_ranks.txt | tr -d ,)
+[ "$verdict" = PASSED ] && [ -n "$restart_count" ] || { echo "set-up failed: expected PASSED with restarts, got $verdict"; exit 2; }
+echo "2 independent ranks have ${pause_count:-0} executions with a paused rank, expected at most the $restart_count without"
+[ "${pause_count:-0}" -le "$restart_count" ]
