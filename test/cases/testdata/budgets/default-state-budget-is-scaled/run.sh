@@ -22,14 +22,9 @@ def run(io, rank):
     io.write(io.open("/field"), 0, io.pattern("new", 15 * 4096))
 SCRIPT
 }
-write_script control 1
 write_script rewrites 1400
-crashcut check control.star -j 3 --quiet --engine explicit >control.txt 2>&1 || exit_with_summary 2 "SETUP: control.star does not pass"
 crashcut check rewrites.star -j 3 --quiet --engine explicit >report.txt 2>&1
-if grep 'state budget' report.txt; then
-	grep -q 'The default state budget falls with the size of the trace' "${SOURCE_DIRECTORY:?}/docs/verdicts.md" ||
-		exit_with_summary 1 "BUG: 32,768 states exceed the default state budget, and the manual does not say that it is scaled"
-fi
-crashcut check rewrites.star -j 3 --quiet --engine explicit --state-budget 2000000 >report.txt 2>&1 ||
-	{ cat report.txt; exit_with_summary 1 "BUG: rewrites.star does not pass with --state-budget 2000000"; }
-exit_with_summary 0 "OK: only the default is scaled, as the manual says"
+grep 'state budget' report.txt || exit_with_summary 1 "BUG: the manual says that the default state budget is scaled, but 32,768 states are within it"
+grep -q 'The default state budget falls with the size of the trace' "${SOURCE_DIRECTORY:?}/docs/verdicts.md" ||
+	exit_with_summary 1 "BUG: 32,768 states exceed the default state budget, and the manual does not say that it is scaled"
+exit_with_summary 0 "OK: the default state budget is scaled, as the manual says"

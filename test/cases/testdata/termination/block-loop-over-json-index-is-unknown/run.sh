@@ -23,7 +23,7 @@ if [ "$result" != "complete passed" ]; then
 	exit 2
 fi
 start_time=$SECONDS
-result=$(check_workload index.star 600)
+result=$(check_workload index.star 570)
 case $result in
 "complete passed") echo "OK: index.star is '$result' after $((SECONDS - start_time)) s" ;;
 "") cat errors.txt; echo "SETUP FAILED: index.star has no report"; exit 2 ;;

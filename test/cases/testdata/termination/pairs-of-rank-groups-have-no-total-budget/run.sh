@@ -23,7 +23,7 @@ if [ "$result" != "complete failed" ]; then
 	exit 2
 fi
 start_time=$SECONDS
-result=$(check_workload series.star 1200)
+result=$(check_workload series.star 570)
 case $result in
 "complete failed") echo "OK: series.star is '$result' after $((SECONDS - start_time)) s" ;;
 "") cat errors.txt; echo "SETUP FAILED: series.star has no report"; exit 2 ;;

@@ -41,7 +41,7 @@ sed 's/^STEP_COUNT = .*/STEP_COUNT = 8/' state.star >control.star
 start_cluster
 result=$(submit_workload control.star 300)
 [ "$result" = "complete passed" ] || exit_for_setup "the control is '$result', expected 'complete passed'"
-result=$(submit_workload state.star 600)
+result=$(submit_workload state.star 570)
 if [ "$result" = "complete passed" ]; then
 	echo "OK: state.star is '$result'"
 	exit 0
