@@ -197,7 +197,8 @@ func (p *Progress) addOutcome(outcome Outcome) (isAdded bool) {
 	if outcome.Knowledge != nil {
 		p.Knowledge = *outcome.Knowledge
 	}
-	if item.IsKnownClass, item.HasPairItems = true, true; len(outcome.OpenFailures) > 0 && outcome.Class.IsRelaxed {
+	if item.IsKnownClass, item.HasPairItems = true, true; len(outcome.OpenFailures) > 0 && outcome.Class.IsRelaxed ||
+		outcome.RefutationCount > 0 && outcome.Class.HasIncompleteExchange {
 		p.Search.RequireExactClasses()
 		outcome.LatentItems = nil // No schedule may have their failures.
 	} else if len(outcome.OpenFailures) > 0 {

@@ -21,6 +21,8 @@ type transition struct {
 	firstStep int
 	// exchange is nil unless the step has a RequestNumber.
 	exchange *RequestOrder
+	// mayBeIncomplete is that of OrderedStep.
+	mayBeIncomplete bool
 
 	// clock[r] is 1 plus the index of the last transition of rank r that is this one or happens before it.
 	clock []int32

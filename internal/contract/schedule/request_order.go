@@ -9,6 +9,9 @@ import (
 // the steps of a rank have one. The search begins with the ascending order. That orders a request before a conflicting
 // step of another rank without cause if the step only follows a later request of the exchange. The search then repeats
 // the phase with an order in which the first request comes after the second.
+//
+// A sync of another rank conflicts with no request, but makes only those durable that have arrived. Unless Task.IsExact,
+// that adds no order. The class is relaxed instead, and does not claim that the exchange is complete.
 
 // RequestOrder permutes the exchange that Rank begins after StepCount steps in Phase, if it has len(Indexes) requests.
 type RequestOrder struct {
@@ -47,7 +50,7 @@ func (c *Controller) BeginExchange(requestCount int) []int {
 }
 
 // listReorderings requires that computeRaces has run, and takes the result of mergeBlocks.
-func (p *phase) listReorderings(blocks order, isBounded bool) (reorderings []Reordering) {
+func (p *phase) listReorderings(blocks order, task Task) (reorderings []Reordering) {
 	var racing []*RequestOrder
 	requests := map[*RequestOrder][]int{}
 	for index, step := range p.steps {
@@ -61,23 +64,37 @@ func (p *phase) listReorderings(blocks order, isBounded bool) (reorderings []Reo
 		}
 	}
 	for _, exchange := range racing {
-		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks, isBounded)
+		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks, task)
 	}
 	return reorderings
 }
 
+// relaxExchanges makes the steps with mayBeIncomplete part of the signature.
+func (c *Controller) relaxExchanges() {
+	var effects []Hash
+	for index := range c.steps {
+		if c.steps[index].mayBeIncomplete {
+			effects = append(effects, c.steps[index].Effect)
+		}
+	}
+	if len(effects) > 0 {
+		c.isRelaxed, c.hasIncompleteExchange, c.signature = true, true, hashSet(c.signature, effects)
+		c.shared.effects = hashSet(c.shared.effects, effects)
+	}
+}
+
 // appendReorderings takes the indexes of the steps of one exchange. It compares them with whole blocks, because another
 // order can save the preemptions that would split one.
-func (p *phase) appendReorderings(reorderings []Reordering, requests []int, blocks order, isBounded bool) []Reordering {
+func (p *phase) appendReorderings(reorderings []Reordering, requests []int, blocks order, task Task) []Reordering {
 	last := requests[len(requests)-1]
 	rank := p.steps[last].rank
 	// successors has, for each request, the conflicting blocks of other ranks that follow no other such block.
 	successors := make([][]int, len(requests))
 	// With a delayed request, a block can go on to any read of its rank without a preemption, even if it now waits.
 	isRead := make([]bool, len(requests)*len(p.states))
-	for index := 0; isBounded && index < len(blocks); index++ {
+	for index := 0; task.IsBounded && index < len(blocks); index++ {
 		for position, request := range requests {
-			if hasConflict(p.steps[request].Accesses, blocks[index].Accesses) {
+			if p.steps[request].conflictsWith(&blocks[index]) {
 				isRead[position*len(p.states)+blocks[index].rank] = true
 			}
 		}
@@ -91,6 +108,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			continue
 		}
 		var movable []int
+		firstSynced := len(requests)
 		lastObserved := none
 		for position, request := range requests {
 			isSync := func(step transition) bool { return slices.Contains(p.steps[request].ChangedObjects, step.SyncedObject) }
@@ -98,16 +116,20 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			case request > start:
 			case slices.ContainsFunc(successors[position], func(earlier int) bool { return blocks.happensBefore(earlier, later) }):
 				lastObserved = position
-			case hasConflict(p.steps[request].Accesses, blocks[later].Accesses):
+			case p.steps[request].conflictsWith(&blocks[later]):
 				lastObserved, movable = position, append(movable, position)
 				successors[position] = append(successors[position], later)
-			case slices.ContainsFunc(p.steps[start:end], isSync): // It makes only those writes durable that have arrived.
+			case !slices.ContainsFunc(p.steps[start:end], isSync):
+			case task.IsExact:
 				movable = append(movable, position)
+			default:
+				firstSynced = min(firstSynced, position)
 			}
 			if request < start && isRead[position*len(p.states)+blocks[later].rank] {
 				lastObserved = position
 			}
 		}
+		p.steps[last].mayBeIncomplete = p.steps[last].mayBeIncomplete || firstSynced < lastObserved
 		// The rest of its block stays before the preemption, which the search can move only backwards.
 		count := lastObserved + 1
 		for count > 0 && count < len(requests) && p.steps[requests[count]].node == p.steps[requests[lastObserved]].node {
@@ -120,6 +142,11 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		}
 	}
 	return reorderings
+}
+
+// conflictsWith includes the merged accesses of t, whose copies only the order of its exchange may keep from a race.
+func (t *transition) conflictsWith(block *transition) bool {
+	return hasConflict(t.Accesses, block.Accesses) || hasConflict(t.mergedAccesses, block.Accesses)
 }
 
 // delayRequest returns an order that begins with the steps in requests, apart from that at delayedPosition. It ascends

@@ -14,6 +14,8 @@ type OrderedStep struct {
 	IsErased bool
 	// HasCopiedEffect is whether the step has changed nothing, but makes a change in other schedules of the class.
 	HasCopiedEffect bool
+	// MayBeIncomplete is whether the step ends an exchange whose other requests can follow its successors.
+	MayBeIncomplete bool
 	// Predecessors are the steps that directly precede this one.
 	Predecessors []int
 	// CounterReads need not precede this step, but keep their results in each order in which they do.
@@ -30,6 +32,7 @@ func (c *Controller) Finish() (Result, []OrderedStep) {
 	}
 	c.endPhase(false)
 	result.IsMergeable, result.Filters, result.IsRelaxed = c.isMergeable, c.filters, c.isRelaxed
+	result.HasIncompleteExchange = c.hasIncompleteExchange
 	for _, ended := range c.phases {
 		if result.Phases = append(result.Phases, ended.result); ended.exploredNode != (Hash{}) {
 			block := ended.nodes[ended.exploredDepth].Block
@@ -60,7 +63,8 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	}
 	if c.task.Sample == nil && !c.changesReductions() {
 		blocks := c.mergeBlocks()
-		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks, c.task.IsBounded)
+		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks, c.task)
+		c.relaxExchanges()
 	}
 	if c.task.IsBounded {
 		c.result.Candidates = c.listCandidates(len(c.phases) - 1)

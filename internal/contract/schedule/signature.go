@@ -113,7 +113,7 @@ func hashSet(prefix Hash, elements []Hash) Hash {
 func (e *effectOrder) appendSteps(steps []OrderedStep) []OrderedStep {
 	offset := len(steps)
 	for index, step := range e.steps {
-		added := OrderedStep{IsErased: step.isErased, HasCopiedEffect: step.hasCopiedEffect}
+		added := OrderedStep{IsErased: step.isErased, HasCopiedEffect: step.hasCopiedEffect, MayBeIncomplete: step.mayBeIncomplete}
 		for _, earlier := range step.races {
 			switch {
 			case e.steps[earlier].isErased:

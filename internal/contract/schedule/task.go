@@ -39,7 +39,7 @@ type Reductions struct {
 	IsMerged map[uint64]bool `cbor:",omitempty"`
 	// Filters let the caller give a read a smaller footprint, if it also applies them to all changes.
 	Filters []string `cbor:",omitempty"`
-	// IsExact means that no step is merged or reads a counter.
+	// IsExact means that no step is merged or reads a counter, and that a sync reorders the requests that it covers.
 	IsExact bool `cbor:",omitempty"`
 	// HasOneJournal makes the search ignore Step.Journals.
 	HasOneJournal bool `cbor:",omitempty"`
@@ -100,6 +100,8 @@ type Result struct {
 	Filters     []string
 	// IsRelaxed means that the order of the class omits conflicts, so it can permit a crash that no schedule has.
 	IsRelaxed bool
+	// HasIncompleteExchange means that the class also stands for other orders of its requests, so its own refutes nothing.
+	HasIncompleteExchange bool `cbor:",omitempty"`
 }
 
 // ExploredBranch is the block that has run at the node with the key Node.
