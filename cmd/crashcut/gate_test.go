@@ -104,6 +104,7 @@ def check(io):
 			w.runCommand(expectedStatus, append(check, "--baseline", "baseline.jsonl", "--fail-on", "new")...)
 			w.runCommand(expectedStatus, append(check, "--accepted-risks", "risks.txt")...)
 		}
+		w.writeFile("job.star", fmt.Sprintf(script, "0, 2"))
 		w.runCommand(1, append(check, "--accepted-risks", "risks.txt", "--executions", "1")...)
 	}
 }

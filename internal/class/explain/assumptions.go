@@ -101,7 +101,7 @@ func (e *explainer) listAssumptions(c *cause) []string {
 // of the graph has that write. The contract graphs have such states, and CompleteAssumptions adds the edges that they need.
 func (s *edgeSearch) listDiscardAssumptions(c *cause) []string {
 	found, isFound := finding.FindDiscardedWrite(s.graph, c.examples[0].failure, c.examples[0].Example)
-	if !isFound || !finding.HasContractProof(s.graph, found.First) {
+	if !isFound || !s.hasContractProof || !finding.IsInScriptRun(s.graph, found.First) {
 		return []string{assumption.None}
 	}
 	return s.DescribeEdges([]finding.Edge{{Required: s.GetOperation(found.First), Trigger: s.GetOperation(found.Second)}}, c.failures)

@@ -69,6 +69,9 @@ type explainer struct {
 	// assumeNoLoss restricts a guard to process kills, in which a micro-operation persists if it was executed.
 	assumeNoLoss func(guard.Guard) guard.Guard
 
+	// hasContractProof is whether the job completes the assumptions on its contract graphs.
+	hasContractProof bool
+
 	// solverStepLimit is 0, or the step count of table at which totalSolverStepBudget ends.
 	solverStepLimit int64
 
@@ -84,8 +87,18 @@ func Explain(table *guard.Table, result explore.Result) *Explanation {
 }
 
 // FindCauses returns the findings of Explain, without the guards of their states.
-func FindCauses(table *guard.Table, result explore.Result) (findings []report.Finding) {
+func FindCauses(table *guard.Table, result explore.Result) []report.Finding {
+	return newExplainer(table, &imageEvaluator{unexplored: guard.False}).listFindings(result)
+}
+
+// FindCausesForContract is FindCauses for a caller that passes their assumptions to CompleteAssumptions.
+func FindCausesForContract(table *guard.Table, result explore.Result) []report.Finding {
 	e := newExplainer(table, &imageEvaluator{unexplored: guard.False})
+	e.hasContractProof = true
+	return e.listFindings(result)
+}
+
+func (e *explainer) listFindings(result explore.Result) (findings []report.Finding) {
 	e.assignCauses(result)
 	for _, id := range slices.Sorted(maps.Keys(e.causes)) {
 		findings = append(findings, *e.buildFinding(e.causes[id]))
@@ -98,6 +111,7 @@ func newExplainer(table *guard.Table, images *imageEvaluator) *explainer {
 		table: table, graph: table.GetGraph(), solver: table.NewSolver(), images: images,
 		causes: map[string]*cause{}, limits: map[task.LimitError][]guard.Guard{},
 	}
+	e.hasContractProof = e.graph.Trace.Execution.HasContractVerdict()
 	e.assumeNoLoss = table.NewSubstitution(func(node persistence.Node) guard.Guard {
 		return table.NewLiteral(e.graph.GetEventNode(e.graph.GetEvent(node)))
 	})

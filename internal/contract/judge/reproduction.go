@@ -130,7 +130,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int) (isExplored b
 	causes := confirm.FindCauses(table, suspects, known.Causes)
 	e.EvaluationWork += result.Work + solverStepWork*(table.GetSolverStepCount()-exploredStepCount)
 	if known.Causes = append(known.Causes, causes...); len(causes) > 0 && !e.selector.isFixTrial() {
-		e.addFindings(explain.FindCauses(table, result))
+		e.addFindings(explain.FindCausesForContract(table, result))
 	}
 	return err == nil && len(limits) == 0, nil
 }

@@ -69,10 +69,10 @@ func IsDiscardedWrite(found report.Finding) bool {
 	return o.Kind != report.Atomicity && o.First.Call == "write" && o.First.Event < o.Second.Event
 }
 
-// HasContractProof reports whether the call of node is in the run of a script whose contract graphs the job evaluates.
-func HasContractProof(g *persistence.Graph, node persistence.Node) bool {
+// IsInScriptRun reports whether the run of a script makes the call of node.
+func IsInScriptRun(g *persistence.Graph, node persistence.Node) bool {
 	t, call := g.Trace, GetCall(g, task.Application, node)
-	if t.Workload.ExecutionLimit == 1 || !sourcetext.IsRecordingOfRun(t) || !hasSourceLine(t, call) {
+	if !sourcetext.IsRecordingOfRun(t) || !hasSourceLine(t, call) {
 		return false
 	}
 	frames := t.Sites[call.Site].ListFrames()
