@@ -116,7 +116,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 				return err
 			}
 			if len(unused) > 0 && strings.HasPrefix(conclusion, string(triage.Absent)) {
-				conclusion, status = conclusion+"; the script no longer changes "+strings.Join(unused, ", "), exitIncomplete
+				conclusion, status = conclusion+"; the script changes other files than "+strings.Join(unused, ", "), exitIncomplete
 			}
 		}
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
@@ -126,7 +126,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 }
 
 // listUnusedFiles returns those of files that the run of earlier changes, and that of the trace in the blob current does not.
-// A check that skips a missing file passes such a run, whatever has become of the bug.
+// It returns none unless current changes a new path instead. A check that skips a missing file would miss the bug there.
 func listUnusedFiles(ctx context.Context, host *machine, current digest.Hash, earlier *trace.Trace, files []string) ([]string, error) {
 	path, err := host.GetBlobPath(ctx, current)
 	if err != nil {
@@ -141,6 +141,15 @@ func listUnusedFiles(ctx context.Context, host *machine, current digest.Hash, ea
 			isRenamedAbove := call.NewPath != "" && strings.HasPrefix(file+"/", call.NewPath+"/")
 			return call.Begin != trace.None && finding.HasEffect(&call) && (call.Path == file || isRenamedAbove)
 		})
+	}
+	isEarlierPath := map[string]bool{"": true}
+	for _, call := range earlier.Calls {
+		isEarlierPath[call.Path], isEarlierPath[call.NewPath] = true, true
+	}
+	if !slices.ContainsFunc(recorded.Calls, func(call trace.Call) bool {
+		return finding.HasEffect(&call) && (!isEarlierPath[call.Path] || !isEarlierPath[call.NewPath])
+	}) {
+		return nil, nil
 	}
 	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !isChanged(earlier, file) || isChanged(recorded, file) }), nil
 }

@@ -7,7 +7,7 @@
 | `accepted-race-covers-other-directory` | one execution per pair of call sites gave the only assumption of a rank's error | every class with that error contributes its order |
 | `numbered-file-of-traced-program-covers-new-bug` | a date or a long number became `*` | it becomes `{#}`, which matches no other text |
 | `misspelled-run-leaves-the-batch` | the entry of a module replaced an entry with a job | from engine version 7 the ledger keeps the job, and gives the entry an error |
-| `padded-output-name-is-fixed`, `renamed-output-of-script-is-fixed` | `verify` exited with 0 although the check skipped the renamed file | the status is 3 if the script no longer changes a file of the finding |
+| `padded-output-name-is-fixed`, `renamed-output-of-script-is-fixed` | `verify` exited with 0 although the check skipped the renamed file | the status is 3 if the script changes a new path in place of a file of the finding |
 | `TestRuleForAnEmptyMarkSelectsNoOther` | an empty label was an empty pattern, which matches everything | it is `{}` |
 | `TestOtherLoadAliasIsAnotherCheck` | the hashes of code omitted `load` statements | they have each alias |
 
