@@ -13,7 +13,7 @@ import (
 //     A server with saved tables loads those instead. If neither has any tables, metadata0 first gets empty ones.
 //  3. It announces the storage servers' verifiers to both metadata servers. They mark the unsynced writes under earlier
 //     ones as lost, and return the unsynced trims.
-//  4. It activates the servers. A storage server first repeats its trims.
+//  4. It activates the servers, and tells all of them the generations. A storage server first repeats its trims.
 //
 // Each step is idempotent and names the verifier that it is for, so any number of clients can run them, or die.
 
@@ -43,11 +43,18 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 		return s.flushChunks()
 	case envelope.Command == flushCommand:
 		return newRecoveryError(s.index)
-	case envelope.Command == activateCommand && isCurrent:
+	case envelope.Command == activateCommand && isCurrent && envelope.Generations != nil:
 		s.incarnation = max(s.incarnation, envelope.Incarnation)
+		if err := s.learnGenerations(*envelope.Generations); err != nil {
+			return err
+		}
 		return s.activateServer(envelope.Accesses)
 	case envelope.Command == restoreBackupCommand && isCurrent && s.acceptsSnapshots(envelope.Changes):
-		s.incarnation = envelope.Incarnation
+		if s.incarnation = envelope.Incarnation; s.index == 0 && s.incarnation == s.record.Boot { // The tables are empty.
+			if err := s.advanceGeneration(); err != nil {
+				return err
+			}
+		}
 		return s.restoreBackup(envelope.Changes[0], envelope.Changes[1])
 	case envelope.Command == activateCommand, envelope.Command == restoreBackupCommand:
 	case s.backup == nil && envelope.Command == exportBackupCommand:
@@ -64,7 +71,7 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 			reply.Status = supersededStatus
 		}
 	case envelope.Command == announceBootsCommand && len(envelope.Statuses) == ServerCount:
-		reply.Trims = s.announceBoots(envelope.Statuses)
+		reply.Trims, reply.BootStatus = s.announceBoots(envelope.Statuses), s.getStatus()
 	default:
 		return syscall.EPROTO
 	}
@@ -94,7 +101,7 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 		return nil
 	}
 	s.isActivating = true
-	s.record.ActiveBoot = s.record.Boot
+	s.record.ActiveBoot, s.record.Incarnation = s.record.Boot, s.incarnation
 	err = s.setNeedsRepair(true)
 	if s.isMetadataServer() && err == nil {
 		s.recordProgress(s.index, s.record.getProgress())
@@ -117,22 +124,24 @@ func (c *connection) activateServers() error {
 	for server := 0; server < MetadataServerCount && err == nil; server++ {
 		err = c.restoreMetadataServer(server, statuses)
 	}
-	if err != nil || len(listActivations(statuses, statuses[0].Incarnation, nil)) == 0 {
+	if err != nil || len(listActivations(statuses, statuses[0].Incarnation, mergeGenerations(statuses), nil)) == 0 {
 		return err
 	}
 	replies, err := c.callServers(addressEnvelopes(MetadataServerCount, requestEnvelope{Command: announceBootsCommand, Statuses: statuses}))
 	if err == nil {
-		_, err = c.sendEnvelopes(listActivations(statuses, replies[0].Incarnation, slices.Concat(replies[0].Trims, replies[1].Trims)))
+		generations := mergeGenerations(slices.Concat(statuses, []bootStatus{*replies[0].BootStatus, *replies[1].BootStatus}))
+		_, err = c.sendEnvelopes(listActivations(statuses, replies[0].Incarnation, generations, slices.Concat(replies[0].Trims, replies[1].Trims)))
 	}
 	return err
 }
 
-// listActivations returns an envelope for each server that is not active in incarnation.
-func listActivations(statuses []bootStatus, incarnation uint64, trims []chunkAccess) (activations []requestEnvelope) {
+// listActivations returns an envelope for each server that is not active in incarnation, or does not know generations.
+func listActivations(statuses []bootStatus, incarnation uint64, generations generationVector, trims []chunkAccess) (activations []requestEnvelope) {
 	for server, status := range statuses {
-		if !status.IsActive || status.Incarnation < incarnation {
-			activation := requestEnvelope{server: server, Command: activateCommand, Boot: status.Record.Boot, Incarnation: incarnation, Accesses: trims}
-			activations = append(activations, activation)
+		if !status.IsActive || status.Incarnation < incarnation || status.Record.Generations != generations {
+			activations = append(activations, requestEnvelope{
+				server: server, Command: activateCommand, Boot: status.Record.Boot, Incarnation: incarnation, Generations: &generations, Accesses: trims,
+			})
 		}
 	}
 	return activations

@@ -26,6 +26,10 @@ type bootRecord struct {
 	ActiveBoot uint64 `json:"active_boot"`
 	// TablesVersion is that of tablesPath, from a clean stop of a metadata server to the next use of its tables. Otherwise it is 0.
 	TablesVersion int `json:"tables_version,omitempty"`
+	// Generations has the generation of this server, and a lower bound of that of each other one.
+	Generations generationVector `json:"generations,omitzero"`
+	// Incarnation is that of the last activation.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 type bootState struct {
@@ -60,14 +64,16 @@ func (s *restartableServer) prepareDisk() error {
 		isUnused, err = holdsNoObject(s.disk)
 		s.record.NeedsRepair = !isUnused
 	}
-	if !s.record.NeedsRepair || err != nil {
+	if !s.record.NeedsRepair && s.record.TablesVersion == 0 || err != nil {
 		return err
 	}
 	switch mark, err := readNumber(s.disk, formatPath, recoveredAttribute); {
 	case err != nil:
 		return err
-	case mark != 0: // StartServer clears the mark.
+	case mark != 0: // StartServer clears the mark. The Recover of earlier releases leaves tablesPath, which this invalidates.
 		return s.setNeedsRepair(false)
+	case !s.record.NeedsRepair:
+		return nil
 	case s.isMetadataServer():
 		if err := replayRedoLog(s.disk); err != nil {
 			return err
@@ -76,9 +82,13 @@ func (s *restartableServer) prepareDisk() error {
 	return recoverLocally(s.index, s.disk)
 }
 
+func (r bootRecord) encodeJSON() string {
+	text, _ := json.Marshal(r) //nolint:errchkjson // It has only numbers and booleans.
+	return string(text)
+}
+
 func (s *restartableServer) storeRecord(record bootRecord) error {
-	text, _ := json.Marshal(record) //nolint:errchkjson // It has only numbers and booleans.
-	if err := s.disk.SetAttribute(formatPath, bootAttribute, string(text)); err != nil {
+	if err := s.disk.SetAttribute(formatPath, bootAttribute, record.encodeJSON()); err != nil {
 		return err
 	}
 	if err := s.disk.Fsync(formatPath); err != nil {
@@ -94,10 +104,15 @@ func (s *restartableServer) setNeedsRepair(needsRepair bool) error {
 	return s.storeRecord(record)
 }
 
+func (r bootRecord) advanceBoot() bootRecord {
+	r.Boot++
+	return r
+}
+
 // reserveBoot durably advances the boot verifier, once per start.
 func (s *restartableServer) reserveBoot() (err error) {
 	if !s.hasBoot {
-		err = s.storeRecord(bootRecord{s.record.Boot + 1, s.record.Durable, s.record.NeedsRepair, s.record.ActiveBoot, s.record.TablesVersion})
+		err = s.storeRecord(s.record.advanceBoot())
 		s.hasBoot = err == nil
 	}
 	return err

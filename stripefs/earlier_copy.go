@@ -8,6 +8,48 @@ import (
 
 // An earlier copy of a server's directory has the right membership, and lacks synced data. So the metadata servers
 // record how far each server has progressed, and no client activates one whose own record is behind that.
+//
+// Those tables are lost with both metadata servers, and return to the past with their copies. So each server also has a generation,
+// which all servers record on their disks. A metadata server advances its own when it loads saved tables, and metadata0 when it
+// starts with empty ones. Either makes each copy of the stopped server obsolete.
+
+// generationVector is indexed by the server.
+type generationVector [ServerCount]uint64
+
+func (v generationVector) mergeWith(other generationVector) generationVector {
+	for server := range v {
+		v[server] = max(v[server], other[server])
+	}
+	return v
+}
+
+func mergeGenerations(statuses []bootStatus) (merged generationVector) {
+	for _, status := range statuses {
+		merged = merged.mergeWith(status.Record.Generations)
+	}
+	return merged
+}
+
+func (s *restartableServer) advanceGeneration() error {
+	record := s.record
+	record.Generations[s.index]++
+	return s.storeRecord(record)
+}
+
+// learnGenerations records the generations of the other servers. An inactive server stores them in its activation.
+func (s *restartableServer) learnGenerations(generations generationVector) error {
+	record := s.record
+	generations[s.index] = 0
+	if record.Generations = record.Generations.mergeWith(generations); !s.isActive || record == s.record {
+		s.record = record
+		return nil
+	}
+	err := s.storeRecord(record)
+	if err != nil && !s.isMetadataServer() {
+		s.discardBoot()
+	}
+	return err
+}
 
 // progress is a lower bound of the ActiveBoot and Durable of a server's bootRecord.
 type progress struct {
@@ -57,7 +99,9 @@ func (s *restartableServer) listKnownProgress() (known []map[int]progress) {
 
 // getStatuses returns the statuses of all servers, or an error if one of them runs on an earlier copy of its directory.
 func (c *connection) getStatuses() ([]bootStatus, error) {
-	for previousKnown := []map[int]progress(nil); ; {
+	var previousKnown []map[int]progress
+	var previousGenerations generationVector
+	for {
 		replies, err := c.sendEnvelopes(addressEnvelopes(ServerCount, requestEnvelope{Command: getStatusCommand}))
 		if err != nil {
 			return nil, err
@@ -66,20 +110,24 @@ func (c *connection) getStatuses() ([]bootStatus, error) {
 		for server, reply := range replies {
 			statuses[server] = *reply.BootStatus
 		}
-		if server := findEarlierCopy(statuses, previousKnown); server >= 0 {
+		if server := findEarlierCopy(statuses, previousKnown, previousGenerations); server >= 0 {
 			const format = `%s runs on an earlier copy of its directory; start it on its own directory, or accept the loss with "stripefs recover"`
 			return nil, &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
 		}
 		// A server may have progressed since its reply, so only a later status proves that it is behind.
-		if previousKnown = slices.Concat(replies[0].KnownProgress, replies[1].KnownProgress); findEarlierCopy(statuses, previousKnown) < 0 {
+		previousKnown, previousGenerations = slices.Concat(replies[0].KnownProgress, replies[1].KnownProgress), mergeGenerations(statuses)
+		if findEarlierCopy(statuses, previousKnown, previousGenerations) < 0 {
 			return statuses, nil
 		}
 	}
 }
 
-// findEarlierCopy returns the first inactive server that is behind known, or -1.
-func findEarlierCopy(statuses []bootStatus, known []map[int]progress) int {
+// findEarlierCopy returns the first inactive server that is behind known or generations, or -1.
+func findEarlierCopy(statuses []bootStatus, known []map[int]progress, generations generationVector) int {
 	for server, status := range statuses {
+		if !status.IsActive && status.Record.Generations[server] < generations[server] {
+			return server
+		}
 		for _, values := range known {
 			if !status.IsActive && values[server].isAheadOf(status.Record.getProgress()) {
 				return server

@@ -69,6 +69,8 @@ type requestEnvelope struct {
 	Acknowledged stamp
 	Changes      []changeBatch
 	Statuses     []bootStatus
+	// Generations is nil except in an activateCommand.
+	Generations *generationVector
 
 	server  int
 	message []byte

@@ -143,6 +143,7 @@ func (c *faultyCluster) recoverDisks() {
 		disks[server] = c.disks[server]
 	}
 	requireNoError(c.t, stripefs.Recover(disks))
+	requireNoError(c.t, stripefs.AcceptDisks(disks))
 	for server := range disks {
 		c.restartServer(server, false)
 	}

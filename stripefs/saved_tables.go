@@ -74,6 +74,7 @@ func (s *restartableServer) loadSavedTables() error {
 		return nil
 	}
 	err := runSteps(
+		s.advanceGeneration,
 		func() error { return s.setNeedsRepair(true) },
 		func() error { return ignoreNotFound(s.disk.Unlink(tablesPath)) },
 		func() error { return s.restoreBackup(s.saved.Own, s.saved.Backup) },

@@ -25,8 +25,10 @@ func newRecoverCommand() *cobra.Command {
 				defer local.Close()
 				disks[server] = local
 			}
-			if err := stripefs.RunWithReserves(func() error { return stripefs.Recover(disks) }, disks...); err != nil {
-				return fmt.Errorf("recover %s: %w", arguments[0], err)
+			for _, runStep := range []func([]disk.Disk) error{stripefs.Recover, stripefs.AcceptDisks} {
+				if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {
+					return fmt.Errorf("recover %s: %w", arguments[0], err)
+				}
 			}
 			return nil
 		},

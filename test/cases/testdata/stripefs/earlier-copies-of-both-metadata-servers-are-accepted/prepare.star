@@ -1,0 +1,2 @@
+def run(io, rank):
+    io.fsync_dir("/")
