@@ -167,16 +167,19 @@ func TestKilledClusterServesOnlyAfterRecovery(t *testing.T) {
 
 func TestUnfinishedCallOutlivesCleanStopOrNeedsRecovery(t *testing.T) {
 	t.Parallel()
-	for expected, call := range map[string]func(*stripefs.Client, stripefs.Entry) error{
-		"old\x00\x00end":          func(client *stripefs.Client, file stripefs.Entry) error { return client.Write(file, oldData, 3) },
-		"\x00\x00\x00\x00\x00end": func(client *stripefs.Client, file stripefs.Entry) error { return client.Truncate(file, 0) },
+	for expected, killed := range map[string]struct {
+		exchangeIndex int
+		call          func(*stripefs.Client, stripefs.Entry) error
+	}{
+		"old\x00\x00end":          {3, func(client *stripefs.Client, file stripefs.Entry) error { return client.Write(file, oldData, 3) }},
+		"\x00\x00\x00\x00\x00end": {2, func(client *stripefs.Client, file stripefs.Entry) error { return client.Truncate(file, 0) }},
 	} {
 		for _, losesTables := range []bool{false, true} {
 			cluster := startCluster(t, t.TempDir())
 			client, network := cluster.connectClient()
 			file := createFile(t, client, "/file", []byte("old"))
-			network.interceptExchange(2, func() error { return errClientKilled })
-			if call(client, file) == nil {
+			network.interceptExchange(killed.exchangeIndex, func() error { return errClientKilled })
+			if killed.call(client, file) == nil {
 				t.Fatal("the call succeeded, expected an error")
 			}
 			if cluster.stopServers(); losesTables {
