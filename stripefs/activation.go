@@ -67,7 +67,7 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 		s.backup.last.Boot = max(s.backup.last.Boot, envelope.Boot)
 		reply.Changes = []changeBatch{s.backup.takeSnapshot(), s.log.takeSnapshot()}
 	case envelope.Command == updateBackupCommand && len(envelope.Changes) == 1:
-		if !s.backup.applyBatch(envelope.Changes[0]) {
+		if s.noteRemoteConflicts(envelope.Changes[0]); !s.backup.applyBatch(envelope.Changes[0]) {
 			reply.Status = supersededStatus
 		}
 	case envelope.Command == announceBootsCommand && len(envelope.Statuses) == ServerCount:

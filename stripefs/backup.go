@@ -38,12 +38,14 @@ type replicatedState struct {
 	// repairCounts holds the number of changes to each file that have replaced a lost write, or cut off an unfinished one.
 	repairCounts table[struct{}, ID, uint64]
 	progress     table[struct{}, int, progress]
+	// directoryRenameCount has one row, whose changes tell the other metadata server that paths have changed.
+	directoryRenameCount table[struct{}, struct{}, uint64]
 }
 
 func (s *replicatedState) createTables(hasBackup bool) {
 	s.log.tables = []rowTable{
 		&s.attempts, &s.responses, &s.lockHolders, &s.fenceCounts, &s.leases, &s.images, &s.objects, &s.garbage,
-		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress,
+		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress, &s.directoryRenameCount,
 	}
 	for index := 0; hasBackup && index < len(s.log.tables); index++ {
 		s.log.tables[index].setLog(&s.log, byte(index))
@@ -228,6 +230,12 @@ func (t *table[G, K, V]) readValue(rows *rowStore, group G, key K) (value V, exi
 	encoded, exists := rows.values[string(t.encodeKey(group, key))]
 	exists = exists && wire.Decode(encoded, &value) == nil
 	return value, exists
+}
+
+// decodeKey reports whether current, a row of either metadata server, belongs to this table.
+func (t *table[G, K, V]) decodeKey(current row) (key tableKey[G, K], isOwn bool) {
+	isOwn = len(current.Key) > 0 && current.Key[0] == t.index && wire.Decode(current.Key[1:], &key) == nil
+	return key, isOwn
 }
 
 func (t *table[G, K, V]) logChange(group G, key K, value []byte) {

@@ -3,6 +3,7 @@ package stripefs
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
 )
@@ -51,12 +52,40 @@ func (s *restartableServer) hasConflict(envelope *requestEnvelope, keys ...strin
 
 func getFenceKey(name []byte) string { return "fence " + string(name) }
 
+// directoryRenameKey conflicts with each request whose client has resolved a path, because a server does not know the ancestors.
+const directoryRenameKey = "directory rename"
+
+// noteDirectoryRename follows the successful request in.
+func (s *restartableServer) noteDirectoryRename(in *request, out *response) {
+	if in.Operation == opRename && out.Entry.Kind == disk.Directory || in.Operation == opCommitMove && in.Entry.Kind == disk.Directory {
+		s.directoryRenameCount.setValue(noGroup, struct{}{}, s.directoryRenameCount.groups[noGroup][struct{}{}]+1)
+		s.noteConflicts(directoryRenameKey)
+	}
+}
+
+// noteRemoteConflicts precedes the update of the backup with batch. The inode of an entry, or an ancestor of its directory,
+// can be on the other metadata server, whose changes arrive here before their call returns.
+func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
+	newCount := min(batch.Last.Index-min(batch.Last.Index, s.backup.last.Index), uint64(len(batch.Rows)))
+	for _, change := range batch.Rows[uint64(len(batch.Rows))-newCount:] {
+		if key, isLease := s.leases.decodeKey(change); isLease {
+			s.noteConflicts(getInodePath(key.Group))
+		} else if key, isImage := s.images.decodeKey(change); isImage && strings.HasPrefix(key.Key, inodesPath) {
+			s.noteConflicts(key.Key)
+		} else if _, isRename := s.directoryRenameCount.decodeKey(change); isRename {
+			s.noteConflicts(directoryRenameKey)
+		}
+	}
+}
+
 // isLate is false for a request that destroys nothing, or that its locks protect.
 func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool {
 	switch in.Operation { //nolint:exhaustive // See above.
 	case opWriteChunk:
 		return s.hasConflict(envelope, envelope.Attempt.ID.ClientID)
-	case opRemoveEntry, opRename, opBeginTruncate:
+	case opRemoveEntry, opRename:
+		return !in.HoldsLocks && s.hasConflict(envelope, append(s.listAffectedPaths(in), directoryRenameKey)...)
+	case opBeginTruncate:
 		return !in.HoldsLocks && s.hasConflict(envelope, s.listAffectedPaths(in)...)
 	default:
 		return false

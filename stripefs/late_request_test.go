@@ -170,3 +170,45 @@ func TestGrowingTruncateShowsNoBytesOfKilledWriter(t *testing.T) {
 		}
 	}
 }
+
+// The root and /a are on different metadata servers, and /b is on that of the root.
+func TestLateRemovalSeesChangesOnBothServers(t *testing.T) {
+	t.Parallel()
+	for _, directories := range [][2]string{{"/a", "/a"}, {"/a", "/b"}, {"/b", "/a"}, {"/b", "/b"}} {
+		origin, directory := directories[0], directories[1]
+		name := directory + "/file"
+		for changeName, change := range map[string]clientCall{
+			"append": newSyncedWriteCall(name, 50, 50), "overwrite": newSyncedWriteCall(name, 7, 10), "truncate": newTruncateCall(name, 20),
+			"rename of the parent": newRenameCall(directory, "/final"), "move of the parent": newRenameCall(directory, "/c/final"),
+		} {
+			for _, removal := range []clientCall{newPathCall((*stripefs.Client).Unlink, name), newRenameCall(directory+"/other", name)} {
+				for killIndex, remainingCount := 0, -1; remainingCount < 0; killIndex++ {
+					cluster := startFaultyCluster(t, stripefs.DefaultModel)
+					later, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+					runCalls(t, later, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/c"), newCreateCall(directory+"/other"),
+						newCreateCall(origin+"/new"), newSyncedWriteCall(origin+"/new", 0, 50), newRenameCall(origin+"/new", name))
+					var delayed []wire.Request
+					remainingCount = killIndex
+					_ = removal(cluster.newInterceptedClient(func(requests []wire.Request) error {
+						if remainingCount--; remainingCount == -1 {
+							delayed = cloneRequests(requests)
+						}
+						if remainingCount < 0 {
+							return errKilled
+						}
+						return nil
+					}))
+					if testutil.RequireValue(later.LookupPath(name))(t) == (stripefs.Entry{}) {
+						break
+					}
+					runCalls(t, later, change)
+					expected := describeTree(t, later, "/")
+					testutil.RequireValue(cluster.Exchange(delayed))(t)
+					if actual := describeTree(t, later, "/"); actual != expected {
+						t.Errorf("%s in %v, kill %d: the tree is %q, expected %q", changeName, directories, killIndex, actual, expected)
+					}
+				}
+			}
+		}
+	}
+}

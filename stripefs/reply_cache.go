@@ -91,6 +91,7 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	}
 	if out.Errno == 0 {
 		s.updateLocks(envelope.Attempt, in, out)
+		s.noteDirectoryRename(in, out)
 		s.noteConflicts(append(listChangedPaths(in), envelope.Writers...)...)
 	}
 	return nil
