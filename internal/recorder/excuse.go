@@ -87,7 +87,11 @@ func (e steppedExecution) maySucceedLater(rank *tracedRank, refused observation)
 // Of those before the loop, only the inputs of the error count. Other waits have their own timeouts.
 func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
 	var awaited []int
-	for _, read := range slices.Concat(e.listAttempts(rank, candidate)...) {
+	decisive := timeout{awaited: slices.DeleteFunc(slices.Clone(candidate.awaited), func(index int) bool {
+		_, isIncidental := slices.BinarySearch(candidate.incidental, index)
+		return isIncidental
+	})}
+	for _, read := range slices.Concat(e.listAttempts(rank, &decisive)...) {
 		awaited = append(awaited, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
 	}
 	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
