@@ -1,6 +1,7 @@
 #!/bin/bash
-# Bug: A correct library with a package-level cache is `FAILED`
+# Bug: A correct library with a package-level cache does not pass
 # requires: go patch
+# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
@@ -41,8 +42,8 @@ run_check per_session save.star
 [ "$verdict" = PASSED ] || fail_setup "the library with its cache in the session is $verdict, expected PASSED"
 
 run_check per_process save.star
-if [ "$verdict" = FAILED ]; then
-	echo "BUG: FAILED, with an execution that lacks an fsync_dir which every real process makes"
+if [ "$verdict" != PASSED ]; then
+	echo "BUG: the correct library is $verdict, expected PASSED"
 	exit 1
 fi
 echo "OK: the correct library is $verdict"

@@ -41,8 +41,8 @@ run_check broken save_from_40000.star
 [ "$verdict" = FAILED ] || fail_setup "the bug has no finding even from the first step on"
 
 run_check broken save.star --require-complete
-if [ "$verdict" = PASSED ]; then
-	echo "BUG: PASSED, although the recorded run itself ends with 4 steps for keep=2"
+if [ "$verdict" != FAILED ]; then
+	echo "BUG: $verdict, although the recorded run itself ends with 4 steps for keep=2"
 	exit 1
 fi
 echo "OK: the broken library is $verdict"

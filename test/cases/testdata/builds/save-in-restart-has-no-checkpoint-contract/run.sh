@@ -43,8 +43,8 @@ run_check broken restart_with_manifest_check.star
 [ "$verdict" = FAILED ] || fail_setup "real servers did not reproduce the torn manifest"
 
 run_check broken restart.star --require-complete
-if [ "$verdict" = PASSED ]; then
-	echo "BUG: PASSED, although a second crash after the Save in restart leaves a manifest that Restore cannot read"
+if [ "$verdict" != FAILED ]; then
+	echo "BUG: $verdict, although a second crash after the Save in restart leaves a manifest that Restore cannot read"
 	exit 1
 fi
 echo "OK: the broken library is $verdict"

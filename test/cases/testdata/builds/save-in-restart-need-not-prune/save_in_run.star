@@ -1,0 +1,4 @@
+def run(io, rank):
+    io.checkpoint("/ck", 1, io.pattern("1", 5000))
+    for step in [2, 3, 4, 5]:
+        io.checkpoint("/ck", step, "restarted", layout="shared-file")
