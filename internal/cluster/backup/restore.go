@@ -71,7 +71,7 @@ func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary,
 		}
 		summary.Summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
 		summary.OmittedJobCount, summary.UnreadableLedgers = sources.countOmittedJobs(latest), sources.ledgerErrors
-		summary.MayLackJobs = len(sources.ledgerErrors) > 0 && config.LedgerSource == "" && !sources.hasMajority(latest)
+		summary.MayLackJobs = len(sources.ledgerErrors) > 0 && config.LedgerSource == "" && !sources.hasMajority()
 		members := replication.NewFounders(config.Authority.Coordinators)
 		return errors.Join(archive.AddBases(), writeLedger(dataDirectory, summary.ClusterID, members, latest.Snapshot),
 			writeCredentials(filepath.Join(directory, credentials.DirectoryName), config.Authority, content))

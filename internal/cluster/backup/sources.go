@@ -19,13 +19,24 @@ type sourceSet struct {
 	ledgers         []LedgerCopy
 	// ledgerErrors has an element for each directory of a coordinator whose ledger is missing or damaged.
 	ledgerErrors []error
-	// intactSlots has the slot of each ledger that is not being refilled.
-	intactSlots map[int]bool
-	clusterID   string
+	// intactMembers has the owner of each coordinator's ledger that is not being refilled.
+	intactMembers map[slotOccupant]bool
+	clusterID     string
+}
+
+// slotOccupant identifies one machine of a cluster. A replacement has the slot of its predecessor, and may have its address.
+type slotOccupant struct {
+	slot       int
+	generation uint64
+	address    string
+}
+
+func newSlotOccupant(slot int, member replication.Member) slotOccupant {
+	return slotOccupant{slot, member.Generation, member.Address}
 }
 
 func readSources(config RestoreConfig) (*sourceSet, error) {
-	sources, directories := &sourceSet{intactSlots: map[int]bool{}}, slices.Clone(config.SourceDirectories)
+	sources, directories := &sourceSet{intactMembers: map[slotOccupant]bool{}}, slices.Clone(config.SourceDirectories)
 	if config.LedgerSource != "" && !slices.Contains(directories, config.LedgerSource) {
 		directories = append(directories, config.LedgerSource)
 	}
@@ -65,8 +76,8 @@ func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) err
 		s.ledgerErrors = append(s.ledgerErrors, fmt.Errorf("%s: %w", directory, err))
 		return nil
 	}
-	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied {
-		s.intactSlots[state.Slot] = true
+	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied && state.Slot < len(state.Members) { // A backup has no members.
+		s.intactMembers[newSlotOccupant(state.Slot, state.Members[state.Slot])] = true
 	}
 	return nil
 }
@@ -85,9 +96,24 @@ func (s *sourceSet) selectLedger(ledgerSource string) (LedgerCopy, error) {
 	return latest, nil
 }
 
-// hasMajority reports whether the intact ledgers include one with each committed entry.
-func (s *sourceSet) hasMajority(latest LedgerCopy) bool {
-	return len(latest.Members) > 0 && len(s.intactSlots) > len(latest.Members)/2
+// hasMajority reports whether the intact ledgers include one with each committed entry. Only the latest known
+// occupant of each slot counts, because a replaced one is in none of the later quorums.
+func (s *sourceSet) hasMajority() bool {
+	occupants := map[int]replication.Member{}
+	for _, source := range s.ledgers {
+		for slot, member := range source.Members {
+			if member.Compare(occupants[slot]) > 0 {
+				occupants[slot] = member
+			}
+		}
+	}
+	intactCount := 0
+	for slot, member := range occupants {
+		if s.intactMembers[newSlotOccupant(slot, member)] {
+			intactCount++
+		}
+	}
+	return intactCount > len(occupants)/2
 }
 
 func (s *sourceSet) countOmittedJobs(selected LedgerCopy) int {

@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/cluster/ledger"
+	"lakemoor.example/crashcut/internal/cluster/replication"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func writeSourceDirectory(t *testing.T, slot int, members []replication.Member, origin replication.Origin) string {
+	t.Helper()
+	directory := t.TempDir()
+	disk, _, err := replication.OpenDisk(filepath.Join(directory, LedgerDirectoryName), "cluster")
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := testutil.RequireValue(ledger.New().Capture()())(t)
+	_, err = disk.Reset(slot, members, replication.Snapshot{Position: replication.Position{Term: 1, Index: 1}, Data: data}, origin)
+	if err := errors.Join(err, disk.ReleaseReserve(), disk.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}
+
+func TestOnlyCurrentMembersCountTowardAMajority(t *testing.T) {
+	founders := replication.NewFounders([]string{"a:1", "b:1", "c:1"})
+	members := slices.Clone(founders)
+	members[0].Generation = 1
+	backup := writeSourceDirectory(t, 0, nil, replication.Founding)
+	replaced := writeSourceDirectory(t, 0, founders, replication.Established)
+	replacement := writeSourceDirectory(t, 0, members, replication.Established)
+	second := writeSourceDirectory(t, 1, members, replication.Established)
+	outdated := writeSourceDirectory(t, 2, founders, replication.Established)
+	for name, test := range map[string]struct {
+		directories []string
+		expected    bool
+	}{
+		"backup":                     {[]string{backup}, false},
+		"backup and member":          {[]string{backup, outdated}, false},
+		"replaced member and member": {[]string{replaced, second}, false},
+		"both occupants of a slot":   {[]string{replaced, replacement}, false},
+		"replacement and member":     {[]string{replacement, outdated, replaced}, true},
+		"backup and two members":     {[]string{backup, second, outdated}, true},
+	} {
+		sources := testutil.RequireValue(readSources(RestoreConfig{SourceDirectories: test.directories}))(t)
+		if actual := sources.hasMajority(); actual != test.expected || len(sources.ledgerErrors) > 0 {
+			t.Errorf("%s: hasMajority is %t, expected %t; errors: %v", name, actual, test.expected, sources.ledgerErrors)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+"""Restores from one outdated ledger and two removed ones, without and with an earlier backup among the sources."""
+from loopback_cluster import *
+
+cluster = Cluster("original").create_credentials().start_nodes()
+
+
+def submit_job(label):
+    return cluster.run_command("submit", "--detach", "-q", write_script(label + ".star", label), expected_status=0).stdout.strip()
+
+
+submit_job("first")
+cluster.run_command("cluster", "backup", "--output-directory", "backup", expected_status=0)
+second_id = submit_job("second")
+cluster.run_command("nodes", "wait", "--timeout", "60s", expected_status=0)
+time.sleep(1)
+outdated = max(cluster.coordinators, key=lambda node: node.address)  # It is not in slot 0.
+outdated.stop_process()
+third_id = submit_job("third")
+for node in cluster.coordinators:
+    if node is not outdated:
+        node.stop_process(signal.SIGKILL)
+        shutil.rmtree(node.directory + "/ledger")
+directories = [node.directory for node in cluster.coordinators]
+
+control = Cluster("control", 1).restore_sources(*directories)
+print("without the backup: status", control.returncode, control.stderr.splitlines()[-1])
+assert control.returncode == 3, f"the control exited with {control.returncode}, expected 3"
+
+restored = Cluster("restored", 1)
+result = restored.restore_sources("backup", *directories)
+print("with the backup: status", result.returncode, result.stdout.splitlines()[0])
+assert result.returncode in (0, 3), result.stderr
+restored.start_nodes()
+restored.run_command("status", second_id, expected_status=0)
+status = restored.run_command("status", third_id)
+assert status.returncode != 0, "the outdated ledger has the third job"
+exit_with_status(int(result.returncode == 0), f"restore exited with {result.returncode}, expected 3; {status.stderr.strip()}")
