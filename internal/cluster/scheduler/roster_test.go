@@ -66,3 +66,24 @@ func TestJobRunsOnlyOnWorkersOfItsEngine(t *testing.T) {
 		t.Errorf("the worker runs %v, expected only the unit of its engine", l.workers["6"].Running)
 	}
 }
+
+func TestQueuedJobOutlastsARestartOfItsEnginesLastWorker(t *testing.T) {
+	l := newTestLeader(t)
+	l.engine = "6"
+	id := l.submitJob("ada", "night", 1)
+	stopped := l.getWorker("earlier")
+	stopped.EngineVersion, l.getWorker("later").EngineVersion = "6", "7"
+	l.advanceTime(2 * absenceTimeout)
+	stopped.HasStopped = true
+	_, err := l.Scheduler.RecordHeartbeat(*stopped)
+	l.requireNoError(err)
+	delete(l.workers, stopped.Name)
+	l.advanceTime(absenceTimeout - time.Second)
+	l.requireGrants("later")
+	l.advanceTime(200 * time.Millisecond)
+	l.requireStatus(id, report.Queued, "")
+	l.advanceTime(2 * time.Second)
+	l.requireGrants("later")
+	l.advanceTime(time.Second)
+	l.requireStatus(id, report.Incomplete, "engine version 6")
+}

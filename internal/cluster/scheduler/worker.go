@@ -131,6 +131,7 @@ func (s *Scheduler) removeWorker(w *worker, state api.NodeState, cause string) {
 	view.State, view.Fault = state, cause
 	s.departures[w.name] = departure{view, w.lastContactAt}
 	s.engineCounts[w.engine]--
+	s.engineDepartureTimes[w.engine] = max(s.engineDepartureTimes[w.engine], w.lastContactAt)
 	s.CancelRequest(w.request)
 	for len(w.leases) > 0 {
 		l := w.leases[0]
