@@ -139,7 +139,7 @@ func runWorker(command *cobra.Command, nodeFlags nodeOptions, options workerOpti
 	}
 	config.Name = cmp.Or(config.Name, fmt.Sprintf("%s-%.6s", hostName, digest.HashBytes([]byte(config.DataDirectory))))
 	config.Executor, config.Logger = analysis.ExecuteUnit, nodeFlags.newLogger(command)
-	config.ExecutorArguments = []string{executorCommandName}
+	config.ExecutorArguments, config.ReapsOrphans = []string{executorCommandName}, true
 	config.SlotCount, config.UnitTimeout = options.slotCount, options.unitTimeout
 	config.CacheBytes, config.ScratchParent = options.cacheMebibytes<<20, options.scratchParent
 	if !options.isSandboxDisabled {

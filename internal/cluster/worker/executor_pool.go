@@ -34,6 +34,7 @@ type executorProcess struct {
 	processID int
 	kill      context.CancelFunc
 	directory string
+	pool      *executorPool
 	// lastJobID is empty before the first unit.
 	lastJobID string
 }
@@ -43,6 +44,10 @@ type executorPool struct {
 	arguments []string
 	// config has the parent of the executors' directories as ScratchRoot.
 	config executorConfig
+
+	// executorIDs maps a process ID to its executorProcess. startMutex is held from a start until its ID is stored.
+	executorIDs sync.Map
+	startMutex  sync.Mutex
 
 	mutex sync.Mutex
 	// idle is in the order of release.
@@ -57,12 +62,17 @@ func (p *executorPool) startExecutor() (_ *executorProcess, err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	command := sandbox.NewUnconfinedCommand(ctx, config.ScratchRoot, sandbox.OwnProgramPath, p.arguments...)
-	started := &executorProcess{kill: cancel, directory: config.ScratchRoot}
-	if started.Process, err = process.StartCommand(command); err != nil {
+	started := &executorProcess{kill: cancel, directory: config.ScratchRoot, pool: p}
+	p.startMutex.Lock()
+	if started.Process, err = process.StartCommand(command); err == nil {
+		started.processID = command.Process.Pid
+		p.executorIDs.Store(started.processID, started)
+	}
+	p.startMutex.Unlock()
+	if err != nil {
 		cancel()
 		return nil, errors.Join(err, os.Remove(config.ScratchRoot))
 	}
-	started.processID = command.Process.Pid
 	_ = started.Send(executeMessage, codec.MustMarshal(config)) // The first unit detects the end of the process.
 	return started, nil
 }
@@ -71,6 +81,7 @@ func (p *executorPool) startExecutor() (_ *executorProcess, err error) {
 func (e *executorProcess) stopExecutor() error {
 	e.kill()
 	exit := e.Stop()
+	e.pool.executorIDs.CompareAndDelete(e.processID, e)
 	if sandbox.RemoveTree(e.directory) != nil { // A sandbox may still have been writing.
 		time.AfterFunc(time.Second, func() { _ = sandbox.RemoveTree(e.directory) }) // What remains is removed with the scratch root.
 	}

@@ -58,8 +58,10 @@ type Config struct {
 	// ExecutorArguments, unless empty, make this program call ServeExecutor. With a Sandbox, such processes then replace
 	// Executor, and have the same memory limit.
 	ExecutorArguments []string
-	CacheBytes        int64
-	TableBytes        int64
+	// ReapsOrphans makes Run wait for the sandboxes of executors that have ended. The process must start no other children.
+	ReapsOrphans bool
+	CacheBytes   int64
+	TableBytes   int64
 	// ReserveBytes is the memory that stays resident between units. It has no default.
 	ReserveBytes int
 	UnitTimeout  time.Duration
@@ -144,6 +146,13 @@ func Run(ctx context.Context, config Config) error {
 	if config.Sandbox != nil && len(config.ExecutorArguments) > 0 {
 		executors = &executorPool{arguments: config.ExecutorArguments,
 			config: executorConfig{ScratchRoot: scratchRoot.Path, BlobDirectory: cacheDirectory, Sandbox: *config.Sandbox, Timeout: config.UnitTimeout}}
+		if config.ReapsOrphans {
+			stopReaper, err := executors.startReaper()
+			if err != nil {
+				return err
+			}
+			defer stopReaper()
+		}
 		defer executors.closePool()
 		err = executors.prepareExecutors(config.SlotCount)
 	} else {

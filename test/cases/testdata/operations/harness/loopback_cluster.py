@@ -75,11 +75,11 @@ def check(io):
 class Node:
     def __init__(self, command, directory, credential_path, flags=()):
         self.command, self.directory, self.credential_path, self.flags = command, directory, credential_path, list(flags)
-        self.address, self.process = allocate_address(), None
+        self.address, self.process, self.launcher = allocate_address(), None, ["crashcut"]
 
     def start_process(self, *flags):
         with open(self.directory + ".log", "ab") as log_file:
-            self.process = subprocess.Popen(["crashcut", self.command, "--credentials", self.credential_path, "--address", self.address,
+            self.process = subprocess.Popen([*self.launcher, self.command, "--credentials", self.credential_path, "--address", self.address,
                                              "--data-directory", self.directory, *self.flags, *flags], stdout=log_file, stderr=log_file)
         processes.append(self.process)
         return self
@@ -127,11 +127,12 @@ class Cluster:
         for node in self.workers + self.coordinators + self.storage_nodes:
             node.stop_process()
 
-    def add_worker(self, *flags):
+    def add_worker(self, *flags, launcher=("crashcut",)):
         name = f"worker-{len(self.workers) + 1}"
         flags = ["--name", name, "--slots", "1", "--scratch-directory", WORK_DIRECTORY, *flags]
-        self.workers.append(Node("worker", f"{self.name}/{name}", self.get_credential_path("worker"), flags).start_process())
-        return self.workers[-1]
+        self.workers.append(Node("worker", f"{self.name}/{name}", self.get_credential_path("worker"), flags))
+        self.workers[-1].launcher = launcher
+        return self.workers[-1].start_process()
 
     def run_command(self, *arguments, credential="client", expected_status=None):
         return run_crashcut(*arguments, "--config", self.get_credential_path(credential), expected_status=expected_status)
