@@ -143,6 +143,7 @@ func callMethod[Request, Response any](
 		current := c.route
 		c.mutex.Unlock()
 
+		startedAt := time.Now()
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		timer := time.AfterFunc(wait+attemptTimeout, func() { cancel(context.DeadlineExceeded) })
 		stopAborting := context.AfterFunc(current.ctx, func() { cancel(nil) })
@@ -184,6 +185,13 @@ func callMethod[Request, Response any](
 		}
 		if failure.Code != api.Unavailable && failure.Code != api.NotLeader {
 			return response, err
+		}
+		// A long poll that a responsive leader has held ends the previous outage, unless that leader calls itself unavailable.
+		c.mutex.Lock()
+		wasHeld := current.respondedAt.Sub(startedAt) > leaderResponseTimeout && time.Since(startedAt) <= wait
+		c.mutex.Unlock()
+		if wasHeld && !api.HasCode(err, api.Unavailable) {
+			attemptCount = 1
 		}
 		if attemptCount == 1 {
 			firstFailureAt = time.Now().Add(-time.Duration(silence.Load()))
