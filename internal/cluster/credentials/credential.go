@@ -106,7 +106,7 @@ func readVersionedFile(path string, value any, version *int) error {
 }
 
 // writePrivateFile replaces the target of a symbolic link, and keeps the owner and the mode of an existing file, so that a
-// renewal by root locks out no node.
+// renewal by root locks out no node. A mode that admits all users, as from a umask, becomes 0600.
 func writePrivateFile(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
@@ -119,6 +119,9 @@ func writePrivateFile(path string, value any) error {
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
+	}
+	if previous.Mode&0o007 != 0 {
+		previous.Mode = 0o600
 	}
 	err = durable.ReplaceFile(path, func(file *os.File) error {
 		_, err := file.Write(data)

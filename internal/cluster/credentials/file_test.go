@@ -24,3 +24,14 @@ func TestReplacementKeepsTheLinkAndTheMode(t *testing.T) {
 		t.Errorf("the mode is %v, expected 0640", mode)
 	}
 }
+
+func TestReplacementIsNotReadableByAllUsers(t *testing.T) {
+	authority := testutil.RequireValue(credentials.NewAuthority([]string{"localhost:1"}))(t)
+	path := filepath.Join(t.TempDir(), "authority.json")
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, 0o644), authority.WriteFile(path)); err != nil {
+		t.Fatal(err)
+	}
+	if mode := testutil.RequireValue(os.Stat(path))(t).Mode(); mode != 0o600 {
+		t.Errorf("the mode is %v, expected 0600", mode)
+	}
+}
