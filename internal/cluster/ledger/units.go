@@ -16,6 +16,8 @@ type Abandon struct {
 	// ResumeCount must equal the job's, so that the failures before a resumption do not count after it.
 	ResumeCount int    `json:"resume_count"`
 	Reason      string `json:"reason"`
+	// LacksWorkers means that Reason is a loss, a fault or an absence of workers. Such a job stays resumable even with a PostponedError.
+	LacksWorkers bool `json:"lacks_workers,omitempty"`
 }
 
 // IsPending reports whether a result for the unit would be committed.
@@ -98,6 +100,10 @@ func (l *Ledger) abandonJob(abandon Abandon, now time.Time) Effect {
 	if !l.IsPending(abandon.ID) || record.ResumeCount != abandon.ResumeCount {
 		return Effect{}
 	}
-	l.modifyJob(record, now, func() { record.Status, record.Error = record.GetStatusAfterFailure(abandon.Reason) })
+	l.modifyJob(record, now, func() {
+		if record.Status, record.Error = report.Incomplete, abandon.Reason; !abandon.LacksWorkers {
+			record.Status, record.Error = record.GetStatusAfterFailure(abandon.Reason)
+		}
+	})
 	return Effect{Finished: []*Job{record}}
 }

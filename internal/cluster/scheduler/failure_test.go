@@ -163,3 +163,25 @@ func TestErrorDoesNotWaitForAStoppedWorker(t *testing.T) {
 	l.advanceTime(time.Second)
 	l.requireGrants("first", id)
 }
+
+func TestJobWithAPostponedErrorIsResumableAfterAnAbsenceOfWorkers(t *testing.T) {
+	l := newTestLeader(t)
+	l.engine = "7"
+	root := l.submitJob("ada", "night", 1)
+	completeUnit := func(path string, result job.Result) {
+		l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{ID: api.UnitID{JobID: root.JobID, Path: path}, Result: result}})
+	}
+	completeUnit(root.Path, job.Result{Children: make([]job.Unit, 2)})
+	completeUnit("/0", job.Result{Error: "mistake", KeepsOtherUnits: true})
+	l.getWorker("earlier").EngineVersion = "6"
+	l.advanceTime(absenceTimeout + time.Second)
+	l.requireGrants("earlier")
+	l.advanceTime(time.Second)
+	l.requireStatus(root, report.Incomplete, "engine version 7")
+	l.applyCommand(ledger.Command{Control: &ledger.Control{
+		Request: api.ControlRequest{JobSelection: api.JobSelection{JobIDs: []string{root.JobID}}}, Status: report.Running, IsOperator: true,
+		Limits: ledger.Limits{ActiveJobCount: 9, DeveloperJobCount: 9, PendingUnitCount: 9, RetainedJobCount: 9},
+	}})
+	completeUnit("/1", job.Result{})
+	l.requireStatus(root, report.Error, "mistake")
+}
