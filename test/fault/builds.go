@@ -40,10 +40,15 @@ func (i *injector) hangBuilds(ctx context.Context) error {
 	return cmp.Or(err, stopJobs())
 }
 
-// killTargets kills all busy and idle targets, as the kernel does when it lacks memory, and later all executors and sandboxes.
-// A unit fails at most twice, so no job may end because of it.
+// killTargets kills all busy and idle targets, as the kernel does when it lacks memory, later all sandboxes, and last all executors.
+// The third failure of a unit ends its job, so the last round waits for the retries. No job may end because of this fault.
 func (i *injector) killTargets(ctx context.Context) error {
-	for _, minimumDepth := range []int{3, 1} {
+	for _, minimumDepth := range []int{3, 2, 1} {
+		if minimumDepth == 1 {
+			if err := i.waitForRunningUnits(ctx); err != nil {
+				return err
+			}
+		}
 		err := cluster.WaitUntil(ctx, func() error {
 			obstacle := errors.New("no worker has a process")
 			for _, worker := range i.cluster.Workers {
@@ -58,6 +63,27 @@ func (i *injector) killTargets(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForRunningUnits returns when the units that the workers have now, except those of faulty targets, have left them.
+func (i *injector) waitForRunningUnits(ctx context.Context) error {
+	var awaited []api.UnitID
+	isFirstPoll := true
+	return i.cluster.WaitForNodes(ctx, func(nodes api.NodeList) error {
+		h, _ := i.load.GetHistory()
+		var running []api.UnitID
+		for _, worker := range nodes.Workers {
+			running = append(running, worker.Running...)
+		}
+		if isFirstPoll {
+			awaited, isFirstPoll = slices.Clone(running), false
+		}
+		awaited = slices.DeleteFunc(awaited, func(id api.UnitID) bool { return !slices.Contains(running, id) || h.HasFaultyTarget(id.JobID) })
+		if len(awaited) > 0 {
+			return fmt.Errorf("the units %v are still running", awaited)
+		}
+		return nil
+	})
 }
 
 // installBase restarts each node in turn with another stripefs beside its crashcut, or with none if content is nil.
