@@ -1,5 +1,6 @@
 #!/bin/sh
-# Bug: No finding of `--faults` can be accepted, which the manual does not say
+# Bug: No finding of `--faults` can be accepted
+# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd) || exit 2
 work_directory=$(mktemp -d) || exit 2
@@ -25,11 +26,8 @@ print_rules() {
 
 grep -v io.attempt ignored_fsync.star >control.star
 [ "$(get_verdict control --witness-directory control)" = FAILED ] && [ -n "$(print_rules control)" ] || { echo "control failed: accept prints no rule"; exit 2; }
-[ -f "$SOURCE_DIRECTORY/docs/reports.md" ] || { echo "set-up failed: SOURCE_DIRECTORY has no docs/reports.md"; exit 2; }
 
 [ "$(get_verdict ignored_fsync --faults io-error --witness-directory witnesses)" = FAILED ] || { echo "set-up failed: ignored_fsync is not FAILED"; exit 2; }
 rule_count=$(print_rules witnesses | wc -l)
-mention_count=$({ sed -n '/^## Accepted risks/,/^## Masked/p' "$SOURCE_DIRECTORY/docs/reports.md" | grep -iw -e fault -e faults
-    grep -i accept "$SOURCE_DIRECTORY/docs/faults.md"; } | wc -l)
-echo "rules for the fault finding: $rule_count; lines of the manual on accepting one: $mention_count"
-[ "$rule_count" -gt 0 ] || [ "$mention_count" -gt 0 ]
+echo "rules for the fault finding: $rule_count"
+[ "$rule_count" -gt 0 ]
