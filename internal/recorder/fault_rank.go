@@ -124,7 +124,8 @@ func (t *tracedRank) isPolling() bool {
 	}
 	if t.hasLastCall {
 		name, hasFailed := strings.CutPrefix(r.trace.Calls[t.lastCall].Name, trace.FailedPrefix)
-		if slices.Contains([]string{"write", "truncate", "fsync", "fsync_dir", "barrier"}, name) || !hasFailed && slices.Contains(changeNames, name) {
+		takesHandle, isChange := slices.Contains([]string{"write", "truncate", "fsync"}, name), slices.Contains(changeNames, name)
+		if takesHandle || name == "barrier" || !hasFailed && (isChange || name == "fsync_dir") {
 			return false
 		}
 	}

@@ -70,3 +70,21 @@ def check(io):
 		t.Errorf("the finding is %+v, expected that of the check", found)
 	}
 }
+
+func TestPollByARefusedCallIsEnded(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	for _, call := range []string{`io.fsync_dir, "/out"`, `io.mkdir, "/out/own"`} {
+		scriptPath := writeWorkload(t, fmt.Sprintf(`
+ranks = 2
+def run(io, rank):
+    if rank == 1:
+        io.mkdir("/out")
+    while rank == 0 and io.attempt(%s) != None:
+        pass
+`, call))
+		if bound := runCheck(t, exitPassed, "--faults", "io-error", scriptPath)[0].DescribeBound(); !strings.Contains(bound, "a poll") {
+			t.Errorf("the bound with %s is %q, expected an ended poll", call, bound)
+		}
+	}
+}

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: With `--faults`, a correct rank that waits for a directory with `fsync_dir` ends the job in `ERROR`
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
