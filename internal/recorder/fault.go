@@ -44,6 +44,8 @@ type faultInjector struct {
 	pauseDescription string
 	// failedClientCall is the outermost one in which a disk call has failed.
 	failedClientCall int32
+	// eventCountsAtError holds, by process, the number of events at the first ReportError after the fault.
+	eventCountsAtError map[int32]int
 }
 
 // searchFaults calls search with a function that records job in this process. payloads is nil unless the job has run before.
@@ -59,6 +61,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		}
 		r := newRecorder(endpoints, job, plan{}, payloads)
 		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit, idleRequestLimit: idleRequestLimit}
+		r.fault.eventCountsAtError = map[int32]int{}
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
 		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {

@@ -133,11 +133,23 @@ func (t *tracedRank) isPolling() bool {
 	return r.fault.exchangeLimit < 0
 }
 
-// hasRunHandler reports whether a rank has done more than close files after one of its outermost calls has failed.
+// ReportError tells the recorder that the program of rank has received an error. The trace has no failed read by path.
+func ReportError(rank Rank) {
+	if t, isTraced := rank.(*tracedRank); isTraced && t.recorder.isAfterFault() && !t.recorder.fault.isInNextJob {
+		if fault := t.recorder.fault; fault.eventCountsAtError[t.process] == 0 {
+			fault.eventCountsAtError[t.process] = len(t.recorder.trace.Events)
+		}
+	}
+}
+
+// hasRunHandler reports whether a rank has done more than close files after one of its outermost calls or reads has failed.
 func (r *recorder) hasRunHandler() bool {
 	hasFailed := map[int32]bool{}
 	for index := range r.trace.Events {
 		event := &r.trace.Events[index]
+		if count, hasError := r.fault.eventCountsAtError[event.Process]; hasError && index >= count {
+			hasFailed[event.Process] = true
+		}
 		switch {
 		case event.IsFaultMark(trace.NextJob):
 			return false

@@ -49,10 +49,13 @@ func TestErrorHandlerRunsAfterTheOtherRanks(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
 	// The handler of rank 0 is short, so it precedes the test of rank 1 in the schedule of any seed.
-	scriptPath := writeWorkload(t, `
+	const source = `
 ranks = 2
+def setup(io):
+    io.mkdir("/in")
+    io.write(io.create("/in/file"), 0, "input")
 def run(io, rank):
-    has_failed = rank == 0 and io.attempt(io.mkdir, "/out") != None
+    has_failed = rank == 0 and io.attempt(CALL) != None
     io.barrier()
     if has_failed:
         io.mkdir("/error")
@@ -65,9 +68,12 @@ def run(io, rank):
 def check(io):
     if io.reached("failed") and io.reached("committed"):
         fail("the job has committed after an error")
-`)
-	if found := runCheck(t, exitFailed, "--faults", "io-error", "--skip-fix-tests", scriptPath)[0].Findings[0]; !strings.Contains(found.Message, "after an error") {
-		t.Errorf("the finding is %+v, expected that of the check", found)
+`
+	for _, call := range []string{`io.mkdir, "/out"`, `io.list_dir, "/in"`, `io.size, "/in/file"`} {
+		scriptPath := writeWorkload(t, strings.Replace(source, "CALL", call, 1))
+		if found := runCheck(t, exitFailed, "--faults", "io-error", "--skip-fix-tests", scriptPath)[0].Findings[0]; !strings.Contains(found.Message, "after an error") {
+			t.Errorf("the finding with %s is %+v, expected that of the check", call, found)
+		}
 	}
 }
 

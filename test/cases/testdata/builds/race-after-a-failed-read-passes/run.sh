@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: With `--faults`, a race in the handler of a failed `read_file`, `list_dir` or `size` is `PASSED`, without a bound
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
