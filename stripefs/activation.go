@@ -120,10 +120,7 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 
 // activateServers is the client's side of the protocol.
 func (c *connection) activateServers() error {
-	statuses, err := c.getStatuses()
-	for server := 0; server < MetadataServerCount && err == nil; server++ {
-		err = c.restoreMetadataServer(server, statuses)
-	}
+	statuses, err := c.restoreMetadataServers()
 	if err != nil || len(listActivations(statuses, statuses[0].Incarnation, mergeGenerations(statuses), nil)) == 0 {
 		return err
 	}
@@ -133,6 +130,26 @@ func (c *connection) activateServers() error {
 		_, err = c.sendEnvelopes(listActivations(statuses, replies[0].Incarnation, generations, slices.Concat(replies[0].Trims, replies[1].Trims)))
 	}
 	return err
+}
+
+// restoreMetadataServers returns the statuses that it has acted on. It asks for Recover only on statuses that are still
+// current, because another client may have repaired a server since its reply.
+func (c *connection) restoreMetadataServers() ([]bootStatus, error) {
+	statuses, err := c.getStatuses()
+	for err == nil {
+		var restoreErr error
+		for server := 0; server < MetadataServerCount && restoreErr == nil; server++ {
+			restoreErr = c.restoreMetadataServer(server, statuses)
+		}
+		if getErrno(restoreErr) != syscall.EUCLEAN {
+			return statuses, restoreErr
+		}
+		previous := statuses
+		if statuses, err = c.getStatuses(); slices.Equal(statuses, previous) {
+			return nil, restoreErr
+		}
+	}
+	return nil, err
 }
 
 // listActivations returns an envelope for each server that is not active in incarnation, or does not know generations.

@@ -68,3 +68,17 @@ func TestSecondActivationKeepsLaterWrites(t *testing.T) {
 		requireWrittenRange(t, other, 10, 10, messageIndex)
 	}
 }
+
+func TestSlowRepairSurvivesRestartOfOtherMetadataServer(t *testing.T) {
+	t.Parallel()
+	for server := range stripefs.MetadataServerCount {
+		for messageIndex, hasMessage := 0, true; hasMessage; messageIndex++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			cluster.restartServer(server, true)
+			hasMessage = cluster.interleaveCalls(newCreateCall("/file"), messageIndex, func() {
+				requireNoError(t, stripefs.NewClient(cluster).SyncAll())
+				cluster.restartServer(1-server, true)
+			})
+		}
+	}
+}

@@ -1,0 +1,3 @@
+def run(io, rank):
+    io.close(io.create("/done"))
+    io.fsync_dir("/")
