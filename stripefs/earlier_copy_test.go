@@ -115,3 +115,19 @@ func TestRecoveryMarkInvalidatesSavedTables(t *testing.T) {
 	}
 	requireDurableTree(t, cluster, "file(0:0)", "recovery")
 }
+
+func TestAcceptedCopyLeavesOneNameOfMovedFile(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	runCalls(t, stripefs.NewClient(cluster), newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/file"))
+	cluster.restartCleanly(0)
+	swapDisks := cluster.copyDisks(0)
+	runCalls(t, stripefs.NewClient(cluster), newRenameCall("/file", "/a/file"))
+	swapDisks()
+	cluster.recoverDisks()
+	var violation error
+	if tree := describeTree(t, stripefs.NewClient(cluster), "/"); tree != "a(file(0:0))" {
+		violation = fmt.Errorf("the tree is %q, expected only /a/file", tree)
+	}
+	testutil.ExpectKnownBug(t, "a file that has moved since an accepted copy has two names, and the unlink of one destroys it", violation)
+}
