@@ -19,8 +19,8 @@ import (
 
 const (
 	caseTimeout = 10 * time.Minute
-	// The ranges of all cases lie below the kernel's ephemeral ports.
-	firstPort, portsPerCase = 10000, 32
+	// The ranges lie below the kernel's ephemeral ports. There are more of them than cases that run at once.
+	firstPort, portsPerCase, portRangeCount = 12000, 32, 128
 )
 
 var (
@@ -36,13 +36,16 @@ func TestCases(t *testing.T) {
 	t.Cleanup(func() { os.RemoveAll(programDirectory) })
 	environment := append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1",
 		"SOURCE_DIRECTORY="+testutil.RequireValue(filepath.Abs("../.."))(t))
-	for index, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
-		caseEnvironment := append(slices.Clip(environment), fmt.Sprint("FIRST_PORT=", firstPort+index*portsPerCase))
-		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, caseEnvironment) })
+	freePortRanges := make(chan int, portRangeCount)
+	for index := range portRangeCount {
+		freePortRanges <- firstPort + index*portsPerCase
+	}
+	for _, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
+		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, environment, freePortRanges) })
 	}
 }
 
-func runCase(t *testing.T, scriptPath string, environment []string) {
+func runCase(t *testing.T, scriptPath string, environment []string, freePortRanges chan int) {
 	directives := map[string][]string{}
 	for _, match := range directivePattern.FindAllStringSubmatch(string(testutil.RequireValue(os.ReadFile(scriptPath))(t)), -1) {
 		directives[match[1]] = strings.Fields(match[2])
@@ -62,7 +65,9 @@ func runCase(t *testing.T, scriptPath string, environment []string) {
 	if _, isExclusive := directives["exclusive"]; !isExclusive {
 		t.Parallel()
 	}
-	violation := runScript(t, scriptPath, environment)
+	port := <-freePortRanges
+	defer func() { freePortRanges <- port }()
+	violation := runScript(t, scriptPath, append(slices.Clip(environment), fmt.Sprint("FIRST_PORT=", port)))
 	options, isKnownBug := directives["known-bug"]
 	if isKnownBug && (violation != nil || !slices.Contains(options, "timing")) {
 		testutil.ExpectKnownBug(t, t.Name(), violation)
