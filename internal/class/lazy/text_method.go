@@ -266,25 +266,38 @@ func (e *evaluator) splitFewTimes(t *text, separator string, isFromEnd bool, rem
 
 // findSeparators returns the occurrences of separator that a scan from the start of t takes: none overlaps an earlier one.
 func (e *evaluator) findSeparators(t *text, separator string) (taken []occurrence) {
-	width, all := len(separator), e.findOccurrences(t, separator, false)
-	taken = slices.Clone(all)
-	runLength := 0
+	width, all := int64(len(separator)), e.findOccurrences(t, separator, false)
+	// recent is the index in taken of the first occurrence that ends at the current position or later.
+	recent, runLength := 0, int64(0)
 	for index, current := range all {
 		if runLength++; index == 0 || all[index-1] != (occurrence{current.position - 1, current.condition}) {
 			runLength = 1
 		}
-		if runLength > width { // In a run of one byte, such as a hole, the scan takes every width-th position.
-			taken[index].condition = taken[index-width].condition
-			continue
+		for recent < len(taken) && taken[recent].position+width < current.position {
+			recent++
 		}
-		for earlier := index - 1; earlier >= 0 && all[earlier].position+int64(width) > current.position; earlier-- {
-			if strings.HasSuffix(separator, separator[:all[earlier].position+int64(width)-current.position]) {
-				e.chargeWork(conditionWork)
-				taken[index].condition = e.And(taken[index].condition, taken[earlier].condition.Not())
+		switch {
+		case runLength == 1:
+			for _, earlier := range taken[recent:] {
+				if overlap := earlier.position + width - current.position; overlap > 0 && strings.HasSuffix(separator, separator[:overlap]) {
+					e.chargeWork(conditionWork)
+					current.condition = e.And(current.condition, earlier.condition.Not())
+				}
 			}
+		// The separator is also one position earlier, as in a hole, so the scan takes this one only if it resumes here.
+		case recent == len(taken) || taken[recent].position+width != current.position:
+			continue
+		case runLength > width:
+			current.condition = taken[recent].condition
+		default:
+			e.chargeWork(conditionWork)
+			current.condition = e.And(current.condition, taken[recent].condition)
+		}
+		if current.condition != never {
+			taken = append(taken, current)
 		}
 	}
-	return slices.DeleteFunc(taken, func(current occurrence) bool { return current.condition == never })
+	return taken
 }
 
 // splitText returns the fields between separators, each with the first keptLength bytes of the separator
