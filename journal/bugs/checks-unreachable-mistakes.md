@@ -7,6 +7,6 @@
   escape was corrected only in `encode`. The limit of a read was an errno.
 - **Fix:** a label or a result counts only on a path that the solver satisfies, and a result only in the sequential task. Other callbacks run in a plain loop.
   `encode_indent` is `indent` of `encode`. The read returns a limit.
-- **Cost:** one complete search per unmarked label and task.
+- **Cost:** one search per task and path that asks for a label which would be an error.
 - **Test:** `TestOnlyReachableMistakesAreErrors`; cases `checks/label-in-a-dead-branch-is-an-error`, `result-after-a-failed-expect-is-an-error`, `encode-indent-rejects-del`,
   `read-above-the-limit-is-a-finding` and `usage/for-each-refuses-lambda`.

@@ -86,7 +86,7 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
 	}
 	c.usage.misspelled, c.usage.unmarked = map[string]error{}, map[string]error{}
-	c.usage.isTested, c.usage.findExemption = map[string]bool{}, c.newSpellingTest(recorded.Trace)
+	c.usage.exemptions, c.usage.findExemption = map[string]labelExemption{}, c.newSpellingTest(recorded.Trace)
 	c.isSetupOnly = recorded.Execution.Index > 0 && len(recorded.Events) == 0
 	c.getOwners = sync.OnceValue(func() *ownership.Table { return ownership.NewTable(recorded.Trace) })
 	c.AddComputedSums(recorded.Checksums)

@@ -23,6 +23,7 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 			Function: call.function, Arguments: arguments, View: view, Host: host, Overlay: outcome.overlay, Filter: outcome.group.getFilter(),
 			ObserveLoop: c.newLoopObserver(symbolic, call), IsSequential: call.isSequential,
 		})
+		c.recordUnmarkedQueries(view.Context, symbolic, result)
 		if !outcome.group.admitResult(key, result) {
 			return
 		}
@@ -55,6 +56,27 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 			}
 		}
 	})
+}
+
+// recordUnmarkedQueries records result.UnmarkedQueries. A label that would end the job in an error counts only if some
+// state asks for it. No other label needs that search, which can be long.
+func (c *Check) recordUnmarkedQueries(context task.Context, symbolic task.Symbolic, result lazy.Result) {
+	isRecorded, isFeasible := map[string]bool{}, map[task.Condition]bool{}
+	for _, query := range result.UnmarkedQueries {
+		if isRecorded[query.Label] {
+			continue
+		}
+		if c.usage.mayBeError(query.Label, result.HasMarkedQuery) {
+			if _, isKnown := isFeasible[query.Condition]; !isKnown {
+				isFeasible[query.Condition] = symbolic.IsFeasible([]task.Condition{query.Condition})
+			}
+			if !isFeasible[query.Condition] {
+				continue
+			}
+		}
+		isRecorded[query.Label] = true
+		c.findMark(context, query.Label, script.FormatSource(query.Position))
+	}
 }
 
 // lazyHost implements lazy.Host for one invocation.

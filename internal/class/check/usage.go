@@ -23,8 +23,8 @@ type usageLog struct {
 	misspelled, unmarked map[string]error
 	// findExemption tests an unmarked label, under mutex. If it is nil, no label is an error.
 	findExemption func(label string) labelExemption
-	// isTested holds the arguments of findExemption.
-	isTested       map[string]bool
+	// exemptions caches the results of findExemption.
+	exemptions     map[string]labelExemption
 	hasMarkedLabel bool
 }
 
@@ -46,17 +46,35 @@ func (u *usageLog) recordScriptError(err error) {
 	u.scriptError = cmp.Or(u.scriptError, err)
 }
 
+// getExemption is findExemption with a cache. The caller holds mutex.
+func (u *usageLog) getExemption(label string) labelExemption {
+	if _, isCached := u.exemptions[label]; !isCached {
+		u.exemptions[label] = u.findExemption(label)
+	}
+	return u.exemptions[label]
+}
+
+// mayBeError reports whether validateUsage may refuse an unmarked label. hasMarkedQuery means that the check also asks for a marked one.
+func (u *usageLog) mayBeError(label string, hasMarkedQuery bool) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.findExemption == nil {
+		return false
+	}
+	exemption := u.getExemption(label)
+	return exemption == noExemption || exemption == continuesSeries && !hasMarkedQuery
+}
+
 // recordLabel follows a call of io.reached.
 func (u *usageLog) recordLabel(label, source string, isMarked bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.hasMarkedLabel = u.hasMarkedLabel || isMarked
-	if isMarked || u.findExemption == nil || u.isTested[label] {
+	if isMarked || u.findExemption == nil || u.unmarked[label] != nil {
 		return
 	}
-	u.isTested[label] = true
 	err := fmt.Errorf("%s: io.reached(%q) is never true: the workload never marks that label", source, label)
-	switch u.findExemption(label) {
+	switch u.getExemption(label) {
 	case noExemption:
 		u.misspelled[label], u.unmarked[label] = err, err
 	case continuesSeries:

@@ -68,6 +68,16 @@ type Result struct {
 	UnknownSumCount int
 	// IgnoredVerdicts holds the results that are False or a string that is not empty.
 	IgnoredVerdicts []IgnoredVerdict
+	// UnmarkedQueries holds the calls of io.reached for labels that the workload never marks. HasMarkedQuery reports any other call.
+	UnmarkedQueries []LabelQuery
+	HasMarkedQuery  bool
+}
+
+// LabelQuery is a call of io.reached under Condition, which may have no state.
+type LabelQuery struct {
+	Condition task.Condition
+	Label     string
+	Position  syntax.Position
 }
 
 // IgnoredVerdict is a result that the function Name, which is defined at Position, has in some state on Path.
@@ -206,8 +216,6 @@ type evaluator struct {
 	listedDirectories map[listedName]fsview.Node
 	// storedFields has the fields of each split by their offset in the file.
 	storedFields map[storedFieldKey]map[int64]*storedField
-	// askedLabels holds the unmarked labels that some state asks for.
-	askedLabels map[string]bool
 	// needsExactMatch holds the checksums that an earlier pass has found to lack a preimage.
 	needsExactMatch map[storedSum]bool
 }
@@ -252,7 +260,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	e.selectorStacks, e.decisionLists = map[condition]*stack{}, map[condition]*decisionList{}
 	e.increments, e.ineffectiveCounts = map[condition]increment{}, map[forkSite]int{}
 	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
-	e.concatenations, e.askedLabels = map[[2]any]value{}, map[string]bool{}
+	e.concatenations = map[[2]any]value{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

@@ -395,13 +395,11 @@ func (c checker) ExpectData(path string, offset int64, expected string) {
 
 func (c checker) HasReached(label string) value {
 	c.admitLabel(label)
-	// The query of an unmarked label is evidence of a mistake, and a flow may have no state.
-	if !c.call.Host.IsMarked(label) && !c.askedLabels[label] {
-		if !c.IsFeasible(c.path.conditions) {
-			return starlark.False
-		}
-		c.askedLabels[label] = true
+	if !c.call.Host.IsMarked(label) {
+		c.result.UnmarkedQueries = append(c.result.UnmarkedQueries, LabelQuery{c.And(c.path.conditions...), label, c.position})
+		return starlark.False
 	}
+	c.result.HasMarkedQuery = true
 	return c.evaluatePredicate(c.call.Host.QueryMark(label, c.getSource()))
 }
 
