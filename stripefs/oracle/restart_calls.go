@@ -27,7 +27,7 @@ func (h *history) buildRestartCallScenarios(loaded *workload.Script) []task.Scen
 				prepare = client.readSmallFiles
 			}
 			return client.recordUse(1, prepare, func(session *stripefs.Session) error {
-				// An error of restart belongs to the application's layer.
+				// The scenario "restart" reports an error of restart, in the application's layer.
 				_ = workload.RunRestart(loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments(), session, nil, nil)
 				client.session = session
 				client.syncAll() // The contract then also decides the calls that restart has not synced.

@@ -117,6 +117,22 @@ def restart(io):
 `,
 	},
 	{
+		name: "call-of-restart-is-refused", title: "restart failed",
+		edits: []overlay.Edit{{File: "stripefs/client_data.go", Function: "Truncate", Old: `size int64) error {`,
+			New: `size int64) error { if size == 333 { return checkRange(-1, 0) };`}},
+		script: `
+def run(io, rank):
+    for index in range(30):
+        io.write(io.create("/part%d" % index), 0, "x" * 9000)
+        if index == 11:
+            io.create("/stage")
+            io.unlink("/stage")
+def restart(io):
+    if io.exists("/stage"):
+        io.truncate(io.open("/stage"), 333)
+`,
+	},
+	{
 		name: "save-waits-for-a-stale-directory", script: sharedStepScript, title: "save failed after a restart",
 		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
 			for {

@@ -72,6 +72,9 @@ func (s *search) runScriptScenario(scenario *scenarioView, candidates []persiste
 			continue
 		}
 		second, hasFailure := s.judgeScriptCalls(crash, scenario)
+		if scenario.Layer == task.Filesystem {
+			s.judgeRestartResult(crash)
+		}
 		if totalSize += s.initialSize + int64(crash.CountNodes()); second == nil {
 			continue
 		}
@@ -110,6 +113,19 @@ func (s *search) judgeScriptCalls(crash persistence.Set, scenario *scenarioView)
 	return second, hasFailure
 }
 
+// judgeRestartResult reports an error of the script's restart on the build, after a crash that passes on the model. It does
+// nothing once the job has a finding, which may be the cause.
+func (s *search) judgeRestartResult(crash persistence.Set) {
+	scenario := s.findScriptRestart()
+	if scenario == nil || s.err != nil || s.layerLimit < task.LayerCount || !s.table.Evaluate(s.passing, crash) {
+		return
+	}
+	view := s.selectRanks(scenario, nil)
+	if _, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view); len(result.Failures) > 0 {
+		s.addScenarioFinding(crash, view, result.Failures[0])
+	}
+}
+
 // listCodePaths returns each line of a server that changes or syncs a disk in s, with the lines of its client calls. Above the
 // file system's layer, it returns only the lines of a library's calls.
 func (s *secondTrace) listCodePaths() (paths []string) {
@@ -136,4 +152,5 @@ func (s *search) searchScriptCalls(crash persistence.Set) {
 			s.judgeScriptCalls(crash, s.selectRanks(scenario, nil))
 		}
 	}
+	s.judgeRestartResult(crash)
 }

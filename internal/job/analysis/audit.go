@@ -246,11 +246,13 @@ func (a *explanationAudit) compareSamples(samples []sample) error {
 	return nil
 }
 
-// blameRestartCalls reports whether the build breaks a contract after a restart. The classes run the script's restart on a model
-// that keeps the contracts, so a whole image can then fail where its class passes. It adds the finding if the job lacks one.
+// blameRestartCalls reports whether the build breaks a contract after a restart, or makes the script's restart fail. The classes run
+// that on a model that keeps the contracts, so a whole image can then fail where its class passes. It adds the finding if the job
+// lacks one.
 func (a *explanationAudit) blameRestartCalls(s sample) (isExplained bool, err error) {
 	isOfBuild := func(found report.Finding) bool {
-		return isRestartFinding(found) && found.Layer != string(task.Application)
+		return isRestartFinding(found) && (found.Layer != string(task.Application) ||
+			found.Crash.Restart.Crash == nil && found.Damage == s.Verdict.Failures[0].Damage)
 	}
 	if s.Verdict.Failures[0].Layer != task.Application || a.replayWithChecker != nil {
 		return false, nil
