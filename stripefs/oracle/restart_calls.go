@@ -3,7 +3,6 @@ package oracle
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
@@ -19,28 +18,28 @@ import (
 const restartContentLimit = 4 << 20
 
 func (h *history) buildRestartCallScenarios(loaded *workload.Script) []task.Scenario {
-	newScenario := func(name string, layer task.Layer, buildOracle func(*trace.Trace, task.Restart) ([]task.Phase, error)) task.Scenario {
-		run := func(recovered task.Restart) (*trace.Trace, error) {
-			client := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: recovered}}
-			prepare := client.readNames
-			if layer == task.Filesystem {
-				prepare = client.readSmallFiles
-			}
-			return client.recordUse(1, prepare, func(session *stripefs.Session) error {
-				// The scenario "restart" reports an error of restart, in the application's layer.
-				_ = workload.RunRestart(loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments(), session, nil, nil)
-				client.session = session
-				client.syncAll() // The contract then also decides the calls that restart has not synced.
-				return client.err
-			})
-		}
-		return task.Scenario{Name: name, Layer: layer, MakesScriptCalls: true, Run: run, BuildOracle: buildOracle}
+	run := func(recovered task.Restart) (*trace.Trace, error) {
+		client := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: recovered}}
+		return client.recordScriptCalls(loaded, client.readSmallFiles)
 	}
-	scenarios := []task.Scenario{newScenario("restart-calls", task.Filesystem, buildRestartFileOracle)}
+	scenarios := []task.Scenario{
+		{Name: "restart-calls", Layer: task.Filesystem, MakesScriptCalls: true, Run: run, BuildOracle: buildRestartFileOracle},
+	}
 	if loaded.MayUseName(workload.RestartName, "checkpoint") {
-		scenarios = append(scenarios, newScenario("restart-save", task.Checkpoint, buildRestartCheckpointOracle))
+		scenarios = append(scenarios, h.buildRestartSaveScenario(loaded))
 	}
 	return scenarios
+}
+
+// recordScriptCalls is recordUse for the script's restart.
+func (c *checkedClient) recordScriptCalls(loaded *workload.Script, prepare func() error) (*trace.Trace, error) {
+	return c.recordUse(1, prepare, func(session *stripefs.Session) error {
+		// The scenario "restart" reports an error of restart, in the application's layer.
+		_ = workload.RunRestart(loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments(), session, nil, nil)
+		c.session = session
+		c.syncAll() // The contract then also decides the calls that restart has not synced.
+		return c.err
+	})
 }
 
 // readSmallFiles reads all names, and the smallest files up to restartContentLimit.
@@ -79,25 +78,4 @@ func buildRestartFileOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error
 		}
 	}
 	return buildSelectedFileOracle(t, isJudged)
-}
-
-// buildRestartCheckpointOracle is buildCheckpointOracle for a trace whose setup has only names. The steps from before the
-// first crash are not promised, because the scenario "save-again" tests those.
-func buildRestartCheckpointOracle(t *trace.Trace, _ task.Restart) ([]task.Phase, error) {
-	h, err := buildCallHistory(t)
-	if err != nil {
-		return nil, err
-	}
-	return append([]task.Phase{h.buildStartPhase()}, h.buildCheckpointPhases(h.indexCheckpointsAfter(h.findOldName))...), nil
-}
-
-// findOldName returns a call of the setup that has made a name below directory, or nil.
-func (h *history) findOldName(directory string) *trace.Call {
-	prefix := strings.TrimSuffix(directory, "/") + "/"
-	for index := 0; index < len(h.trace.Calls) && h.trace.Calls[index].Begin == trace.None; index++ {
-		if call := &h.trace.Calls[index]; strings.HasPrefix(call.Path, prefix) {
-			return call
-		}
-	}
-	return nil
 }

@@ -133,6 +133,15 @@ def restart(io):
 `,
 	},
 	{
+		name: "save-in-restart-removes-the-old-steps-first", title: "checkpoint corrupt|restore failed|checkpoint lost",
+		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
+			if s.step.Layout == FilePerRank && len(s.committedSteps) > 0 && s.committedSteps[0].Layout == SharedFile {
+				_ = pruneSteps(s.session, directory, nil)
+			}
+			if err := removeInterruptedSave(`}},
+		script: sharedStepScript + "def restart(io):\n    io.attempt(io.checkpoint, \"/checkpoints\", 2, \"state\")\n",
+	},
+	{
 		name: "save-waits-for-a-stale-directory", script: sharedStepScript, title: "save failed after a restart",
 		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
 			for {
