@@ -35,6 +35,8 @@ type checkpointRestart struct {
 	// then promises no earlier step, so the only requirement is that it can save again.
 	followsAbandonedStep bool
 	retention            declaredRetention
+	// isOldFile reports whether the file with an ID has been created before the scenario.
+	isOldFile func(id uint64) bool
 }
 
 func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDirectory) []task.Scenario {
@@ -76,6 +78,7 @@ func (h *history) buildCheckpointScenarios(directories map[string]*checkpointDir
 // newCheckpointRestart leaves directory nil if no Save had started, or if the program had abandoned the last step.
 func (h *history) newCheckpointRestart(directories map[string]*checkpointDirectory, recovered task.Restart) *checkpointRestart {
 	r := &checkpointRestart{restartedCluster: restartedCluster{history: h, Restart: recovered, limitsWaits: true}}
+	r.isOldFile = func(id uint64) bool { return h.objects[id] != nil }
 	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
 		steps := directories[directoryPath].steps
 		hasNotStarted := func(step *savedStep) bool { return !r.hasMet(step.started) }
@@ -287,7 +290,7 @@ func (r *checkpointRestart) checkPruning(session *stripefs.Session, keep int) er
 	}
 	for _, name := range slices.Compact(names) {
 		entry, _ := session.GetClient().LookupPath(name)
-		if entry.Kind != disk.File || r.objects[uint64(entry.ID)] == nil || session.Unlink(name) != nil {
+		if entry.Kind != disk.File || !r.isOldFile(uint64(entry.ID)) || session.Unlink(name) != nil {
 			continue
 		}
 		if restored, _, err := checkpoint.Restore(session.GetClient(), r.directory.path, 0); restored == nil || err != nil {

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -31,7 +32,7 @@ func (h *history) buildRestartSaveScenario(loaded *workload.Script) task.Scenari
 				prependSetupCalls(t, oldSteps[directoryPath])
 			}
 		}
-		return t, nil
+		return t, checkLaterPruning(t, recovered)
 	}
 	return task.Scenario{
 		Name: "restart-save", Layer: task.Checkpoint, MakesScriptCalls: true, Run: run, BuildOracle: buildRestartCheckpointOracle,
@@ -67,6 +68,30 @@ func hasOnlyLibraryChanges(t *trace.Trace, directory string) (hasSave bool) {
 		}
 	}
 	return hasSave
+}
+
+// checkLaterPruning continues the Saves of the second trace t as the scenario "save-later" does, on the disks that t has left in
+// recovered, and requires that their steps get pruned. The script's files may obstruct those Saves, so it returns no other failure.
+func checkLaterPruning(t *trace.Trace, recovered task.Restart) error {
+	h, directories, err := indexRestartSaves(t)
+	if err != nil {
+		return err
+	}
+	recovered.HasExecuted = func(int32) bool { return true }
+	for _, directoryPath := range slices.Sorted(maps.Keys(directories)) {
+		r := h.newCheckpointRestart(map[string]*checkpointDirectory{directoryPath: directories[directoryPath]}, recovered)
+		if r.directory == nil || !hasOnlyLibraryChanges(t, directoryPath) {
+			continue
+		}
+		r.isOldFile = func(id uint64) bool {
+			return slices.ContainsFunc(t.Calls, func(call trace.Call) bool { return call.Created && call.FileID == id })
+		}
+		_, err := r.recordUse(1, func() error { return nil }, r.saveLater)
+		if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Damage == damageStepNotPruned {
+			return err
+		}
+	}
+	return nil
 }
 
 // containsPath reports whether name is directory or lies below it.

@@ -142,6 +142,12 @@ def restart(io):
 		script: sharedStepScript + "def restart(io):\n    io.attempt(io.checkpoint, \"/checkpoints\", 2, \"state\")\n",
 	},
 	{
+		name: "only-save-in-restart-does-not-prune", title: "not pruned",
+		edits: []overlay.Edit{{File: saveFile, Old: `return pruneSteps(s.session, directory, steps)`,
+			New: `if s.step.Layout == FilePerRank { return nil }; return pruneSteps(s.session, directory, steps)`}},
+		script: sharedStepScript + "def restart(io):\n    io.attempt(io.checkpoint, \"/other\", 1, \"state\")\n",
+	},
+	{
 		name: "save-waits-for-a-stale-directory", script: sharedStepScript, title: "save failed after a restart",
 		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
 			for {
