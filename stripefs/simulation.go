@@ -13,6 +13,8 @@ type simulation struct {
 	simulate fsview.Simulator
 	// paths holds the arguments of Client.LookupPath. The ID of its result is 1 more than the index.
 	paths []string
+	// createdFile lets sync_range tell whether it leaves nothing of its file unsynced.
+	createdFile createdFile
 }
 
 // NewSimulatedSession returns a session whose calls go to simulate. Any that it cannot serve sends its requests through rank.
@@ -24,7 +26,7 @@ func NewSimulatedSession(rank instrument.Rank, simulate fsview.Simulator) *Sessi
 
 // simulatedCallNames are the calls of Session and File that a simulation serves.
 var simulatedCallNames = []string{
-	"close", "create", "fsync", "fsync_dir", "mkdir", "open", "rename", "rmdir", "truncate", "unlink", "write",
+	"close", "create", "fsync", "fsync_dir", "mkdir", "open", "rename", "rmdir", "sync_range", "truncate", "unlink", "write",
 }
 
 func (s *simulation) servesCall(name string) bool {
@@ -32,10 +34,24 @@ func (s *simulation) servesCall(name string) bool {
 }
 
 func (s *simulation) performCall(details *instrument.Call) error {
-	return wrapPathError(details.Name, details.Path, s.simulate(fsview.SimulatedCall{
+	call := fsview.SimulatedCall{
 		Name: details.Name, Path: details.Path, NewPath: details.NewPath, Handle: int(details.FileID),
 		Offset: details.Offset, Data: string(details.Data),
-	}).Err)
+	}
+	if call.Name == "sync_range" {
+		if err := checkRange(details.Offset, int(details.Length)); err != nil {
+			return wrapPathError(details.Name, details.Path, err)
+		}
+		// The simulator syncs only whole files. An empty read promises nothing, and has the errors of the handle.
+		if call.Name = "read"; s.createdFile.addRangeSync(details) {
+			call.Name = "fsync"
+		}
+	}
+	err := s.simulate(call).Err
+	if err == nil {
+		s.createdFile.addCall(details)
+	}
+	return wrapPathError(details.Name, details.Path, err)
 }
 
 func (s *simulation) lookUpPath(name string) (Entry, error) {

@@ -8,7 +8,8 @@ import (
 // SyncRange makes the size of the file and the length bytes at offset durable, as a write with O_DSYNC does.
 func (f *File) SyncRange(offset, length int64) error {
 	sync := func(client *Client) error { return client.SyncRange(f.entry, offset, length) }
-	return f.session.TraceCall(instrument.Call{Name: "sync_range", Offset: offset, Length: length}, f.describeCall(sync))
+	details := instrument.Call{Name: "sync_range", FileID: f.handle, Offset: offset, Length: length}
+	return f.session.TraceCall(details, f.describeCall(sync))
 }
 
 // SyncRange is Sync for the size of a file and the length bytes at offset.

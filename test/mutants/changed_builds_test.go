@@ -148,6 +148,16 @@ def restart(io):
 		script: sharedStepScript + "def restart(io):\n    io.attempt(io.checkpoint, \"/other\", 1, \"state\")\n",
 	},
 	{
+		name: "correct-save-that-syncs-two-ranges",
+		script: sharedStepScript + `
+def restart(io):
+    io.attempt(io.checkpoint, "/checkpoints", 2, "state", layout="shared-file", keep=1)
+`,
+		edits: []overlay.Edit{{File: saveFile, Function: "writeData", Old: `return file.Sync()`,
+			New: `half := extent.Length / 2
+				return errors.Join(file.SyncRange(extent.Offset, half+1), file.SyncRange(extent.Offset+half, extent.Length-half))`}},
+	},
+	{
 		name: "save-waits-for-a-stale-directory", script: sharedStepScript, title: "save failed after a restart",
 		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `
 			for {

@@ -134,13 +134,34 @@ func (h *history) assignGroups() {
 		if len(objectIDs) > 1 {
 			syncs = index.intersectSyncs(syncs, index.findSyncs(objectIDs[1], c))
 		}
-		for _, sync := range rangeSyncs[c.FileID] { // It forces the size too, but a group has all changes of a call or none.
-			if c.Name == "write" && sync.Offset <= c.Offset && c.getEnd() <= sync.Offset+sync.Length && c.precedesCall(sync) {
-				syncs = keepEarliest(append(syncs, sync))
-			}
+		// A sync_range forces the size too, but a group has all changes of a call or none.
+		if c.Name == "write" && len(rangeSyncs[c.FileID]) > 0 {
+			syncs = keepEarliest(append(syncs, findCoveringSyncs(rangeSyncs[c.FileID], c)...))
 		}
 		c.group = findOrAddGroup(syncs)
 	}
+}
+
+// findCoveringSyncs returns, for each rank, the first of rangeSyncs at whose end that rank has synced all bytes of write.
+func findCoveringSyncs(rangeSyncs []*call, write *call) (covering []*call) {
+	overlapping, isCovered := map[int32][]*call{}, map[int32]bool{}
+	for _, sync := range rangeSyncs {
+		if isCovered[sync.Rank] || sync.Offset >= write.getEnd() || sync.Offset+sync.Length <= write.Offset || !write.precedesCall(sync) {
+			continue
+		}
+		overlapping[sync.Rank] = append(overlapping[sync.Rank], sync)
+		slices.SortFunc(overlapping[sync.Rank], func(a, b *call) int { return cmp.Compare(a.Offset, b.Offset) })
+		syncedEnd := write.Offset
+		for _, synced := range overlapping[sync.Rank] {
+			if synced.Offset <= syncedEnd {
+				syncedEnd = max(syncedEnd, synced.Offset+synced.Length)
+			}
+		}
+		if syncedEnd >= write.getEnd() {
+			covering, isCovered[sync.Rank] = append(covering, sync), true
+		}
+	}
+	return covering
 }
 
 func findOrAddGroup(syncs []*call) *forcedGroup {
