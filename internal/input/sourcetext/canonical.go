@@ -15,7 +15,7 @@ type global struct{ fileName, name string }
 
 // FormatReachableCode returns the canonical form of the top-level statements that the given globals of
 // the main file depend on, or "" if the script binds none of them. Comments, layout, file names and the
-// order of function definitions do not change the result.
+// order of function definitions do not change the result, except that file names do if two files give one name different meanings.
 func (s *Script) FormatReachableCode(names ...string) string { return s.formatCode(names, false) }
 
 // FormatUndocumentedCode is FormatReachableCode without docstrings, and without print statements that cannot fail.
@@ -44,7 +44,7 @@ func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
 		}
 	}
 	slices.Sort(definitions)
-	return strings.Join(append(definitions, others...), "\n")
+	return strings.Join(slices.Concat(definitions, others, s.listAmbiguousBindings(isReachable, omitsDocumentation)), "\n")
 }
 
 // ListReachableStrings returns the string literals of the statements that FormatReachableCode covers, in no particular order.
