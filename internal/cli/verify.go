@@ -111,7 +111,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
 		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
 		if status == exitPassed {
-			unused, err := listUnusedFiles(command.Context(), host, output.getJobs()[0].Spec.Trace, recorded, stored.Finding.Files)
+			unused, err := listUnusedFiles(command.Context(), host, output.getJobs()[0].Spec.Trace, recorded, listInvolvedFiles(stored.Finding, recorded))
 			if err != nil {
 				return err
 			}
@@ -123,6 +123,25 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
+}
+
+// listInvolvedFiles returns the damaged files of found, and the names that recorded finally gives to the files of its orderings.
+// One of those can be the marker that enables the check.
+func listInvolvedFiles(found report.Finding, recorded *trace.Trace) []string {
+	files := slices.Clone(found.Files)
+	for _, ordering := range found.Orderings {
+		for _, file := range []string{ordering.First.Path, ordering.Second.Path} {
+			for _, call := range recorded.Calls {
+				if call.NewPath != "" && call.Path == file {
+					file = call.NewPath
+				}
+			}
+			if file != "" && !slices.Contains(files, file) {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
 }
 
 // listUnusedFiles returns those of files that the run of earlier changes, and that of the trace in the blob current does not.
