@@ -71,6 +71,14 @@ func matchJobs(earlier, current []report.Report) (matches []jobMatch, missing []
 			}
 		}
 	}
+	for index := range current { // A further seed continues the job of another seed.
+		isOtherSeed := func(other report.Report) bool {
+			return isSameJob(&current[index], &other) && current[index].Configuration.Seed != other.Configuration.Seed
+		}
+		if predecessor := slices.IndexFunc(earlier, isOtherSeed); matches[index].predecessors == nil && predecessor >= 0 {
+			matches[index].predecessors = []int{predecessor}
+		}
+	}
 	return matches, append(missing, selectJobs(earlier, func(index int) bool { return !isMatched[index] })...)
 }
 
