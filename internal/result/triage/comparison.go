@@ -92,8 +92,8 @@ func isKnownFrom(finding report.Finding, configuration report.Configuration, ear
 	case isCovered(finding, earlier.Findings):
 		return true
 	}
-	// An edit of a script can add a bug to a failure that has no orderings.
-	isEditedScript := finding.Layer == string(task.Application) && configuration.IsScript && !hasSameCode(configuration, earlier.Configuration)
+	// An edit of a script can add a bug to a failure that has no orderings. One of a lower layer hides the check in its states.
+	isEditedScript := configuration.IsScript && !hasSameCode(configuration, earlier.Configuration)
 	return slices.ContainsFunc(earlier.Findings, func(other report.Finding) bool {
 		orderings := slices.DeleteFunc(slices.Clone(finding.Assumptions), func(text string) bool { return text == assumption.None })
 		return hasSameTexts(other, finding) || !isEditedScript && !hasAssumptions(other) && hasSameFiles(other, finding) &&
