@@ -17,8 +17,16 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
+// unawaitedJob creates a/x in a job and b/y in the script. The calls to hold follow from the schedule of the baseline, so loops
+// fix it: a/x precedes b/y, and the job ends after both the sleep and b/y, but before the script waits for it.
+// A rerun, which has loopbackEnvironment, skips the loops.
+const unawaitedJob = `is_baseline() { [ "$FI_TCP_IFACE" != lo ]; }; trap has_created=1 USR1
+	{ mkdir a/x; if is_baseline; then kill -USR1 $$; until [ -d b/y ]; do :; done; fi; } &
+	sleep 0.1; while is_baseline && [ -z "$has_created" ]; do :; done; mkdir b/y
+	while is_baseline && [ -e /proc/$!/cwd ]; do :; done`
+
 // racingJobs makes any script concurrent, so that it has a rerun.
-const racingJobs = "; mkdir a/x & sleep 0.1; mkdir b/y; wait"
+const racingJobs = "; " + unawaitedJob + "; wait"
 
 func TestLineIsReorderedBeforeAHeldSyncWithAnyFilter(t *testing.T) {
 	t.Parallel()
@@ -140,7 +148,7 @@ func TestCoverageNamesWhatIsTested(t *testing.T) {
 	options = prepareOptions(t, "", options.Command...)
 	options.MaxRerunCount = 0
 	requireCoverage(t, options, observedSchedule, "no rerun has held")
-	failing := prepareOptions(t, "", "sh", "-c", "mkdir a/x & sleep 1; mkdir b/y; rmdir a/x")
+	failing := prepareOptions(t, "", "sh", "-c", unawaitedJob+"; rmdir a/x")
 	requireCoverage(t, failing, "tested schedules", "reruns that are not judged (sh failed: exit status 1")
 }
 
