@@ -6,12 +6,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // socketMessage exceeds the capacity of a socket and of a pipe.
@@ -27,7 +29,45 @@ func copyFromSocket(destination *os.File, message []byte) {
 	requireValue(destination.ReadFrom(requireValue(net.FileConn(os.NewFile(uintptr(ends[0]), "receiver")))))
 }
 
+// growingMessage fits into a pipe, and is written in parts of recordLength bytes.
+var growingMessage = socketMessage[:5000*recordLength]
+
+const recordLength = 10
+
+// spliceGrowingPipe copies growingMessage to a/f while another thread writes it to the pipe.
+func spliceGrowingPipe() {
+	var ends [2]int
+	requireSuccess(unix.Pipe(ends[:]))
+	file, buffer := openDescriptor("a/f", 0), make([]byte, len(growingMessage))
+	go func() {
+		for record := range slices.Chunk(growingMessage, recordLength) {
+			requireValue(unix.Write(ends[1], record))
+		}
+	}()
+	for total := 0; total < len(growingMessage); {
+		if length, err := unix.Splice(ends[0], nil, file, nil, len(buffer), 0); err == nil {
+			total += int(length)
+		} else {
+			total += requireValue(unix.Write(file, buffer[:requireValue(unix.Read(ends[0], buffer))]))
+		}
+	}
+}
+
+func TestSpliceFromAGrowingPipeIsRecorded(t *testing.T) {
+	recorded := testutil.RequireValue(recordCommand(t, ": >a/f", getScenarioCommand("growing pipe")))(t)
+	var written []byte
+	for _, event := range recorded.Events {
+		if event.Op == trace.Write && event.Offset == int64(len(written)) {
+			written = append(written, event.Data...)
+		}
+	}
+	if !bytes.Equal(written, growingMessage) {
+		t.Errorf("the %d recorded bytes differ from the %d of the message", len(written), len(growingMessage))
+	}
+}
+
 func init() {
+	scenarios["growing pipe"] = spliceGrowingPipe
 	scenarios["splice"] = func() {
 		copyFromSocket(requireValue(os.Create("a/f")), socketMessage)
 		copyFromSocket(os.Stdout, []byte("saved\n"))

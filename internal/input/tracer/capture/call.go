@@ -38,6 +38,8 @@ type call struct {
 	isPlainOpen bool
 	// awaitsLauncher marks a write of an MPI rank to its launcher. Other steps execute meanwhile, since it may need them.
 	awaitsLauncher bool
+	// spliceLength, unless 0, replaces the length argument of a splice while that executes.
+	spliceLength uint64
 }
 
 // fileStatus is the zero value for a file that does not exist.
@@ -79,6 +81,7 @@ const noArgument = -1
 
 func (c *call) decodeCall() {
 	c.step, c.handleResult, c.awaitsLauncher = Step{}, nil, false
+	c.spliceLength = 0
 	c.decode(c)
 }
 
@@ -86,6 +89,9 @@ func (c *call) executeCall() {
 	if c.step.Op == 0 && c.handleResult == nil {
 		resumeTask(c.task)
 		return
+	}
+	if c.spliceLength > 0 {
+		c.setSpliceLength(c.registers, c.spliceLength)
 	}
 	c.task.pendingCall = c
 	_ = ptrace.ContinueUntilReturn(c.task.id)

@@ -162,6 +162,9 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 					_, copyErr := io.CopyN(destination, bytes.NewReader(data), length)
 					return cmp.Or(err, copyErr)
 				}
+				if c.name == "splice" { // Another task can append to the pipe before the call executes.
+					c.spliceLength = min(c.getArgument(spliceLengthIndex), uint64(len(data)))
+				}
 				return
 			}
 		}
@@ -169,6 +172,15 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 		c.step, c.handleResult = Step{}, nil
 		c.denyCall(unix.EINVAL)
 	}
+}
+
+// spliceLengthIndex is the index of the length argument of splice.
+const spliceLengthIndex = 4
+
+// setSpliceLength gives the task of c the registers, with length as that argument.
+func (c *call) setSpliceLength(registers unix.PtraceRegs, length uint64) {
+	*ptrace.GetArgumentRegister(&registers, spliceLengthIndex) = length
+	c.checkAccess(unix.PtraceSetRegs(c.task.id, &registers))
 }
 
 // declareFileEvent makes c a step that records event, if target is traced.

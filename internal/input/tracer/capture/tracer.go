@@ -363,6 +363,9 @@ func (t *tracer) finishCall(current *task) {
 	if c == nil || unix.PtraceGetRegs(current.id, &registers) != nil {
 		return
 	}
+	if c.spliceLength > 0 { // A system call preserves its argument registers.
+		c.setSpliceLength(registers, c.getArgument(spliceLengthIndex))
+	}
 	result := ptrace.GetResult(&registers)
 	if current.pendingCall = nil; result >= 0 && c.handleResult != nil {
 		c.handleResult(result)
