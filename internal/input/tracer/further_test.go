@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -87,6 +88,17 @@ func TestLinkBetweenUntracedDirectoriesKeepsTheReruns(t *testing.T) {
 	t.Parallel()
 	options := prepareOptions(t, "mkdir -p in/queue out; : >in/queue/f", "sh", "-ec", "ln in/queue/f out/f"+racingJobs)
 	requireExecution(t, options, "mkdir /y; mkdir /x")
+}
+
+func TestMoveBetweenTopLevelDirectoriesKeepsTheReruns(t *testing.T) {
+	t.Parallel()
+	command := []string{"sh", "-ec", `: >"$0/f"; mv "$0/f" "$1/f"` + racingJobs}
+	for _, parent := range []string{"/tmp", "/var/tmp"} {
+		directory := requireValue(os.MkdirTemp(parent, "move"))
+		defer os.RemoveAll(directory)
+		command = append(command, directory)
+	}
+	requireExecution(t, prepareOptions(t, "", command...), "mkdir /y; mkdir /x")
 }
 
 func TestChangeOfATracedRootIsRefused(t *testing.T) {

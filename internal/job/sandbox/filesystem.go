@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,12 @@ var systemPaths = []string{
 	"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64",
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/passwd", "/etc/group", "/etc/hosts",
 }
+
+// listSystemPaths returns systemPaths, and the security policy of each JDK, without which Java cannot compute a digest.
+var listSystemPaths = sync.OnceValue(func() []string {
+	policyPaths, _ := filepath.Glob("/etc/java-*/security") // The pattern is valid.
+	return slices.Concat(systemPaths, policyPaths)
+})
 
 var devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
 
@@ -97,7 +104,7 @@ func openMounts(rules policy) ([]bindMount, error) {
 	for _, path := range devicePaths {
 		mounts = append(mounts, bindMount{path: path, flags: deviceFlags})
 	}
-	readablePaths := slices.DeleteFunc(slices.Clone(systemPaths), func(path string) bool { return !pathExists(path) })
+	readablePaths := slices.DeleteFunc(slices.Clone(listSystemPaths()), func(path string) bool { return !pathExists(path) })
 	readablePaths = append(readablePaths, rules.ReadablePaths...)
 	slices.Sort(readablePaths)
 	for _, path := range readablePaths {
@@ -169,15 +176,23 @@ func createTemporaryMounts(directory, scratchDirectory string, others []bindMoun
 // mountPointUnescaper reverses the four escapes of getmntent(3). A library for them would become a dependency of every target.
 var mountPointUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
+// ListMountPoints returns those of the mount namespace of this process.
+func ListMountPoints() (mountPoints []string, err error) {
+	attached, err := os.ReadFile("/proc/self/mounts")
+	for line := range strings.Lines(string(attached)) {
+		mountPoints = append(mountPoints, mountPointUnescaper.Replace(strings.Split(line, " ")[1]))
+	}
+	return mountPoints, err
+}
+
 // restrictMounts gives each mount of the namespace the flags of the element of mounts at its path, or else
 // readOnlyFlags. A remount is not recursive, so the mounts below a bound directory need their own.
 func restrictMounts(mounts []bindMount) error {
-	attached, err := os.ReadFile("/proc/self/mounts")
+	mountPoints, err := ListMountPoints()
 	if err != nil {
 		return err
 	}
-	for line := range strings.Lines(string(attached)) {
-		mountPoint := mountPointUnescaper.Replace(strings.Split(line, " ")[1])
+	for _, mountPoint := range mountPoints {
 		flags := uintptr(readOnlyFlags)
 		if index := slices.IndexFunc(mounts, func(mount bindMount) bool { return mount.path == mountPoint }); index >= 0 {
 			flags = mounts[index].flags

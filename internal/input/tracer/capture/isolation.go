@@ -7,9 +7,13 @@ import (
 	"errors"
 	"os"
 	"path"
+	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // Outside the traced directories, the baseline journals each change. A rerun has private copies of the directories in
@@ -50,7 +54,7 @@ func (c *call) prepareEntryChange(target operand) {
 }
 
 // prepareCommonMount precedes a link or a rename. If that succeeds, a rerun needs both names on one mount, so the private
-// copy starts at their common ancestor.
+// copy starts at their common ancestor. If that cannot have one, the call fails with EXDEV in a rerun, and mv copies the file.
 func (c *call) prepareCommonMount(source, destination operand) {
 	if c.Rerun != nil || !path.IsAbs(source.absolutePath) {
 		return
@@ -60,10 +64,21 @@ func (c *call) prepareCommonMount(source, destination operand) {
 		for ancestor != "/" && !strings.HasPrefix(destination.absolutePath, ancestor+"/") {
 			ancestor = path.Dir(ancestor)
 		}
-		if c.FindRoot(ancestor).Server == Untraced {
+		if c.FindRoot(ancestor).Server == Untraced && !c.summary.ChangedDirectories[ancestor] && canOverlay(ancestor) {
 			c.summary.ChangedDirectories[ancestor] = true
 		}
 	}
+}
+
+// listMountPoints is cached, because a traced program cannot mount.
+var listMountPoints = sync.OnceValues(sandbox.ListMountPoints)
+
+// canOverlay reports whether no mount is below directory, as an overlay in a user namespace requires.
+func canOverlay(directory string) bool {
+	mountPoints, err := listMountPoints()
+	return err == nil && !slices.ContainsFunc(mountPoints, func(mountPoint string) bool {
+		return mountPoint != directory && sandbox.IsWithin(mountPoint, directory)
+	})
 }
 
 // prepareCreation precedes a call that fails if target exists.
