@@ -68,13 +68,13 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, environment 
 	if err := validateEnvironment(programPath, command.Env); err != nil {
 		return err
 	}
-	lookups := hiddenLookups{launcher: launcher}
+	lookups := hiddenLookups{launcher: launcher, isCreated: map[string]bool{}}
 	for _, argument := range initialArguments { // Only the restart may use it.
 		if path := argument[strings.Index(argument, "=")+1:]; filepath.IsAbs(path) {
 			lookups.visitArgument(path)
 		}
 	}
-	err := sandbox.WatchLookups(command.Run, lookups.visitPath)
+	err := sandbox.WatchLookups(command.Run, lookups.visitPath, lookups.visitNewDirectory)
 	switch hiddenPath := lookups.findHiddenPath(); {
 	case hiddenPath != "":
 		const format = "the program uses the local file %s, which its sandbox hides; " +
@@ -96,6 +96,18 @@ type hiddenLookups struct {
 	filePath string
 	// directories holds the user's path, and the one in the scratch directory at which the rank may yet create its own.
 	directories [][2]string
+	// isCreated holds the directories that the rank has created in the scratch directory, even if it has removed them since.
+	isCreated map[string]bool
+}
+
+func (h *hiddenLookups) visitNewDirectory(path string) {
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(h.launcher.ScratchDirectory, path)
+	}
+	path = filepath.Clean(path)
+	if _, err := os.Stat(filepath.Dir(path)); err == nil && sandbox.IsWithin(path, h.launcher.ScratchDirectory) {
+		h.isCreated[path] = true
+	}
 }
 
 // visitArgument ignores a directory, which is as likely to be a path on the file system under test.
@@ -128,7 +140,7 @@ func (h *hiddenLookups) visitPath(path string) {
 // findHiddenPath returns such a path after the rank has ended, or "".
 func (h *hiddenLookups) findHiddenPath() string {
 	for _, paths := range h.directories {
-		if _, err := os.Stat(paths[1]); err != nil && h.filePath == "" {
+		if _, err := os.Stat(paths[1]); err != nil && !h.isCreated[filepath.Clean(paths[1])] && h.filePath == "" {
 			return paths[0]
 		}
 	}

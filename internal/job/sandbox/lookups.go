@@ -39,12 +39,13 @@ var lookupCalls = []uint32{
 const unwatchedMarker = 0x63726173
 
 // WatchLookups returns the result of runCommand. Meanwhile it calls visitPath with each path that the Go programs which
-// runCommand starts are about to examine, or to open without O_CREAT. It needs Linux 5.5.
-func WatchLookups(runCommand func() error, visitPath func(path string)) error {
+// runCommand starts are about to examine, or to open without O_CREAT, and visitNewDirectory with each that they pass to mkdirat.
+// It needs Linux 5.5.
+func WatchLookups(runCommand func() error, visitPath, visitNewDirectory func(path string)) error {
 	listeners, result := make(chan int, 1), make(chan error, 1)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine, because its filter cannot be removed.
-		listener, err := installListener(0)
+		listener, err := installListener(append([]uint32{unix.SYS_MKDIRAT}, lookupCalls...), 0)
 		if err != nil {
 			close(listeners)
 			result <- err
@@ -56,7 +57,7 @@ func WatchLookups(runCommand func() error, visitPath func(path string)) error {
 	if listener, isInstalled := <-listeners; isInstalled {
 		defer unix.Close(listener)
 		for len(result) == 0 {
-			serveNotification(listener, visitPath)
+			serveNotification(listener, visitPath, visitNewDirectory)
 		}
 	}
 	return <-result
@@ -66,21 +67,21 @@ func WatchLookups(runCommand func() error, visitPath func(path string)) error {
 func WatchOwnLookups(visitPath func(path string)) error {
 	runtime.LockOSThread() // PR_SET_NO_NEW_PRIVS applies to one thread.
 	defer runtime.UnlockOSThread()
-	listener, err := installListener(unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
+	listener, err := installListener(lookupCalls, unix.SECCOMP_FILTER_FLAG_TSYNC|unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
 	go func() {
 		for err == nil {
-			serveNotification(listener, visitPath)
+			serveNotification(listener, visitPath, nil)
 		}
 	}()
 	return err
 }
 
-func installListener(flags uintptr) (listener int, err error) {
+func installListener(calls []uint32, flags uintptr) (listener int, err error) {
 	exemption := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: getArgumentOffset(5)}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: unwatchedMarker, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
-	filter, err := buildFilter(lookupCalls, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ALLOW)
+	filter, err := buildFilter(calls, ^uint32(0), unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ALLOW)
 	if err == nil {
 		listener, err = addFilter(append(exemption, filter...), flags|unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
 	}
@@ -91,7 +92,7 @@ func installListener(flags uintptr) (listener int, err error) {
 }
 
 // serveNotification does nothing after a short timeout, or if a signal interrupts it or the notifying call.
-func serveNotification(listener int, visitPath func(path string)) {
+func serveNotification(listener int, visitPath, visitNewDirectory func(path string)) {
 	const timeoutMilliseconds = 10
 	callListener := func(request uintptr, argument unsafe.Pointer) unix.Errno {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), request, uintptr(argument))
@@ -108,7 +109,11 @@ func serveNotification(listener int, visitPath func(path string)) {
 		if directory := int32(n.arguments[0]); directory != unix.AT_FDCWD && !filepath.IsAbs(path) {
 			path = filepath.Join(readUnwatchedLink(ptrace.GetDescriptorPath(int(n.taskID), directory)), path)
 		}
-		visitPath(path)
+		if n.number == unix.SYS_MKDIRAT {
+			visitNewDirectory(path)
+		} else {
+			visitPath(path)
+		}
 	}
 	response := notificationResponse{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	for errno := unix.EINTR; errno == unix.EINTR; {

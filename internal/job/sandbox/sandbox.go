@@ -133,10 +133,10 @@ func (l Launcher) NewCommand(ctx context.Context, path string, arguments ...stri
 
 // HidesPath reports whether absolutePath exists on this machine, but not for the commands of l.
 func (l Launcher) HidesPath(absolutePath string) bool {
-	if l.Limits == nil || !pathExists(absolutePath) {
+	if l.Limits == nil || !pathExists(absolutePath) || filepath.Clean(absolutePath) == "/tmp" { // The commands have their own /tmp.
 		return false
 	}
-	visiblePaths := slices.Concat(systemPaths, l.Limits.ReadablePaths, l.ReadablePaths, []string{l.ScratchDirectory, "/dev", "/proc"})
+	visiblePaths := slices.Concat(listSystemPaths(), l.Limits.ReadablePaths, l.ReadablePaths, []string{l.ScratchDirectory, "/dev", "/proc"})
 	return !slices.ContainsFunc(visiblePaths, func(path string) bool { return IsWithin(absolutePath, path) || IsWithin(path, absolutePath) })
 }
 
