@@ -2,12 +2,14 @@ package checker
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // Reference gives the files of the two states without a crash: before the program and after it.
@@ -27,6 +29,22 @@ func (r Reference) buildState(isFinal bool) (files *image.Image, output []byte) 
 		pair.Add(node)
 	}
 	return r.BuildFiles(pair), AppendOutput(nil, r.Graph, ListMarks(r.Graph), pair)
+}
+
+// isRemovedName reports whether the program has used a file with the last name fileName, and finalFiles have none.
+// Only some crash states have such a file, for example a journal, so a checker must be able to miss it.
+func (r Reference) isRemovedName(fileName string, finalFiles *image.Image) bool {
+	hasName := func(event trace.Event) bool {
+		return path.Base(event.Path) == fileName || path.Base(event.NewPath) == fileName
+	}
+	if !slices.ContainsFunc(r.Graph.Trace.Events, hasName) {
+		return false
+	}
+	var finalEvents []trace.Event
+	for server := range finalFiles.GetDisks() {
+		finalEvents = finalFiles.AppendSetup(finalEvents, server, func(persistence.Inode, int64) bool { return false })
+	}
+	return !slices.ContainsFunc(finalEvents, hasName)
 }
 
 // rejectFailedSearches returns an error if the result of run, on img and output, may stem from something that the machine lacks.
@@ -62,7 +80,8 @@ func (r *Runner) findRequirements() (map[observer.Search]bool, error) {
 		}
 		readsFiles := slices.ContainsFunc(run.Accesses, func(access image.Access) bool { return access.Kind == image.ContentAccess })
 		for _, search := range run.FailedSearches {
-			isOptional := run.Status == 0 && (readsFiles || isFinal) && !search.IsDemanded
+			isDemanded := search.IsDemanded && (!isFinal || !r.Reference.isRemovedName(search.FileName, files))
+			isOptional := run.Status == 0 && (readsFiles || isFinal) && !isDemanded
 			if wasRequired, isKnown := isRequired[search]; (wasRequired || !isKnown) && (isFinal || !search.MayStemFromImage) {
 				isRequired[search] = !isOptional
 			}

@@ -16,6 +16,16 @@ func TestFileOfTheUserBesideTheCheckerGivesNoVerdict(t *testing.T) {
 	})
 }
 
+func TestOwnDirectoryOnPathMattersOnlyForAMissingProgram(t *testing.T) {
+	const prelude, beside = shell + `PATH=$(dirname "$0"):$PATH; `, "missing: it needs "
+	requireResults(t, map[string]string{
+		prelude + `grep -q a "$1/disk/a"`:                          "pass",
+		prelude + `env cat "$1/disk/a" | grep a | grep -q a`:       "pass",
+		prelude + `command -v helper; grep -q a "$1/disk/a"`:       beside + "helper beside itself",
+		prelude + `cat "$(dirname "$0")/grep"; grep a "$1/disk/a"`: beside + "grep beside itself",
+	})
+}
+
 func TestMissingModuleIsAFindingOnlyIfTheImageCouldHaveIt(t *testing.T) {
 	const ifCrashed = python + "if open(sys.argv[2]).read():\n"
 	requireResults(t, map[string]string{

@@ -113,6 +113,8 @@ type process struct {
 	attemptedProgram string
 	// searchedProgram is the name that its last observed call has missed in a directory of programs.
 	searchedProgram string
+	// searchedScratchPath is the last of the missingScratchFiles that it has added without opening it, as a search of PATH does.
+	searchedScratchPath string
 	// lastMissingName is the last program or library that it, or its parent before the fork, has searched in vain.
 	lastMissingName string
 	// ownCPULimit, unless nil, is the RLIMIT_CPU that the checker has set for it, or for its parent before the fork.

@@ -98,6 +98,7 @@ func (c *call) recordLookup(file resolution, use pathUse) {
 		c.lastSearch = "a Python module" // Python tests the time of each directory, and then searches its cached listing.
 	case filePath != "" && !c.isScratchPath(filePath) && !strings.HasPrefix(filePath, "/dev/"):
 		c.lastSearch = ""
+		c.completeProgramSearch(file.requestedPath, use)
 		// Python only tests the time of a compiled module's source.
 		c.recordLocalFile(filePath, use&(opens|executes) != 0 || strings.HasSuffix(filePath, ".py"))
 	}
@@ -121,7 +122,7 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 	}
 	directory, name := path.Dir(missingPath), path.Base(missingPath)
 	switch {
-	case use&opens == 0 && (strings.HasSuffix(directory, "bin") || slices.Contains(c.searchPath, directory)):
+	case use&opens == 0 && c.isProgramDirectory(directory):
 		c.owner.searchedProgram, c.owner.lastMissingName, c.lastSearch = name, name, name
 	case strings.Contains(name, ".so") && topName != "etc":
 		c.owner.lastMissingName = name

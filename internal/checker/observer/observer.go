@@ -76,6 +76,8 @@ type MissingPath struct {
 // Search is something that a checker has not found.
 type Search struct {
 	Name string
+	// FileName, unless empty, is the last name of a path in the working directory, to which the checker may have copied the image.
+	FileName string
 	// IsDemanded is whether the checker has tried to use it, and not only probed for it. It then matters even if the run passes.
 	IsDemanded bool
 	// MayStemFromImage is whether the checker could also have found it in the image or a copy, so that the initial files may lack it.

@@ -22,7 +22,9 @@ func (c *call) recordMissingScratchFile(missingPath, requestedPath string, use p
 	if name, isRelative := strings.CutPrefix(missingPath, c.workDirectory+"/"); isRelative {
 		isNamed := isArgument || isCheckerProcess && bytes.Contains(c.program, []byte(path.Base(name)))
 		if use&(opens|executes) != 0 && isNamed && !path.IsAbs(requestedPath) && !toolFilePattern.MatchString(name) {
-			c.missingScratchFiles[missingPath] = Search{Name: name + " in its working directory" + scratchFileAdvice, IsDemanded: true, MayStemFromImage: true}
+			search := Search{Name: name + " in its working directory" + scratchFileAdvice, IsDemanded: true, MayStemFromImage: true}
+			search.FileName = path.Base(name)
+			c.addMissingScratchFile(missingPath, use, search)
 		}
 		return
 	}
@@ -30,8 +32,27 @@ func (c *call) recordMissingScratchFile(missingPath, requestedPath string, use p
 	// The checker can derive the names of its own files from its arguments. Python tries each source file of a traceback here.
 	isDerived := strings.HasPrefix(name, path.Base(c.outputPath)) || path.Ext(name) == ".py" && !isArgument
 	if isBeside && !isDerived && !toolFilePattern.MatchString(name) && (isArgument || isCheckerProcess || use&(opens|executes) != 0) {
-		c.missingScratchFiles[missingPath] = Search{Name: name + " beside itself" + scratchFileAdvice, IsDemanded: true, IsIndependentOfImage: true}
+		c.addMissingScratchFile(missingPath, use, Search{Name: name + " beside itself" + scratchFileAdvice, IsDemanded: true, IsIndependentOfImage: true})
 	}
+}
+
+func (c *call) addMissingScratchFile(missingPath string, use pathUse, search Search) {
+	if _, isKnown := c.missingScratchFiles[missingPath]; !isKnown && use&opens == 0 {
+		c.owner.searchedScratchPath = missingPath
+	}
+	c.missingScratchFiles[missingPath] = search
+}
+
+// completeProgramSearch discards the miss of a program in a scratch directory if a later directory of PATH has it at foundPath.
+func (c *call) completeProgramSearch(foundPath string, use pathUse) {
+	if use&opens == 0 && path.Base(foundPath) == path.Base(c.owner.searchedScratchPath) && c.isProgramDirectory(path.Dir(foundPath)) {
+		delete(c.missingScratchFiles, c.owner.searchedScratchPath)
+		c.owner.searchedScratchPath = ""
+	}
+}
+
+func (c *call) isProgramDirectory(directory string) bool {
+	return strings.HasSuffix(directory, "bin") || slices.Contains(c.searchPath, directory)
 }
 
 const scratchFileAdvice = " (a trace has only the checker; use an absolute path, and pass it as --sandbox-read)"

@@ -21,7 +21,7 @@ var librarySettings = strings.Fields(`
 
 	/etc/python* /etc/perl /etc/java* /etc/.java /etc/R /etc/ruby* /etc/gemrc /etc/php* /etc/julia /etc/octave* /etc/matplotlibrc
 	/etc/gitconfig /etc/gitattributes /etc/mercurial /etc/subversion /etc/mysql /etc/my.cnf* /etc/postgresql-common /etc/ImageMagick*
-	/etc/mke2fs.conf /etc/e2fsck.conf /etc/blkid.conf /run/blkid
+	/etc/mke2fs.conf /etc/e2fsck.conf /etc/blkid.conf /run/blkid /etc/xattr.conf
 
 	/etc/openmpi* /etc/pmix* /etc/prrte* /etc/mpich* /etc/ucx /etc/libfabric.conf /etc/libibverbs.d /etc/libnl* /etc/rdma /etc/hwloc
 	/etc/OpenCL /etc/romio-hints /etc/slurm /var/run/hwloc /run/hwloc`)
