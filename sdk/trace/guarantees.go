@@ -10,6 +10,8 @@ type Guarantees struct {
 	OrdersDirectory bool `cbor:",omitempty"`
 	// OrdersSector means that the changes to one sector persist atomically, and in the order of their calls.
 	OrdersSector bool `cbor:",omitempty"`
+	// OrderedRewriteLimit, unless 0, is OrdersSector for only the files whose calls overwrite or truncate at most that many pages in all.
+	OrderedRewriteLimit int64 `cbor:",omitempty"`
 	// OrdersTruncate means that a truncate clears a sector only with the earlier ones of its Call.StripeSize, from its first
 	// whole page on. It needs OrdersSector.
 	OrdersTruncate bool `cbor:",omitempty"`

@@ -44,7 +44,9 @@ func (v *verifier) selectGuarantees(program task.Program, files RecoveredFileSys
 	keepsContract := table.Or(v.listViolations(v.rebuildHistory(kept), nil)...).Not()
 	for _, add := range []func(*trace.Guarantees){
 		func(g *trace.Guarantees) { g.OrdersDirectory = declared.OrdersDirectory },
-		func(g *trace.Guarantees) { g.OrdersSector = declared.OrdersSector },
+		func(g *trace.Guarantees) {
+			g.OrdersSector, g.OrderedRewriteLimit = declared.OrdersSector, declared.OrderedRewriteLimit
+		},
 		func(g *trace.Guarantees) { g.OrdersTruncate = declared.OrdersTruncate },
 		func(g *trace.Guarantees) { g.SyncsVisibleCalls = declared.SyncsVisibleCalls },
 		func(g *trace.Guarantees) { g.SyncedRenames = declared.SyncedRenames },

@@ -124,6 +124,9 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 		slices.SortStableFunc(f.calls, func(a, b *call) int {
 			return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.getSender().effectTime, b.getSender().effectTime))
 		})
+		if limit := guarantees.OrderedRewriteLimit; limit > 0 && f.countRewrittenPages() <= limit {
+			f.ordersSectors = true
+		}
 		f.addSizes(h.guarantees)
 	}
 	if h.guarantees.OrdersDirectory {
