@@ -2,6 +2,7 @@ package finding
 
 import (
 	"regexp"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/result/assumption"
 )
@@ -15,12 +16,30 @@ var (
 	volatileLabelPart = regexp.MustCompile(randomIDPattern + `|\d+(?:[.:-]\d+)+|\d{5,}|\d+( ?(?:[mnuµ]?s|secs?|(?:milli|micro)?seconds?|[KkMG]i?B/s)\b)`)
 )
 
+// timestampPattern matches a time that follows a date or has colons, and the character after it. Other short numbers can name files.
+const timestampPattern = `(?:(?:19|20)\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[T_ .-][0-2]\d(?:[-_.:][0-5]\d){1,2}|T\d{4})|[0-2]\d(?::[0-5]\d){1,2})(?:\D|$)`
+
+// timestampNumber matches a part of a timestamp that one assumption.AnyNumber stands for.
+var timestamp, timestampNumber = regexp.MustCompile(timestampPattern), regexp.MustCompile(`\d+(?:[.:-]\d+)*`)
+
 // GetStablePath returns the pattern that matches filePath in every run of a traced program.
 func GetStablePath(filePath string) string {
-	return volatilePathPart.ReplaceAllString(assumption.EscapeLiteral(filePath), "${1}"+assumption.AnyNumber)
+	pattern := timestamp.ReplaceAllStringFunc(assumption.EscapeLiteral(filePath), func(match string) string {
+		return timestampNumber.ReplaceAllLiteralString(match, assumption.AnyNumber)
+	})
+	return replaceVolatileParts(pattern, volatilePathPart)
 }
 
 // getStableLabel is GetStablePath for a printed line.
 func getStableLabel(label string) string {
-	return volatileLabelPart.ReplaceAllString(assumption.EscapeLiteral(label), "${1}"+assumption.AnyNumber+"${2}")
+	return replaceVolatileParts(assumption.EscapeLiteral(label), volatileLabelPart)
+}
+
+// replaceVolatileParts replaces each match of volatilePart in pattern by assumption.AnyNumber, between the match's first two groups.
+func replaceVolatileParts(pattern string, volatilePart *regexp.Regexp) string {
+	fields := strings.Split(pattern, "_") // An underscore delimits an ID, but is no word boundary.
+	for index, field := range fields {
+		fields[index] = volatilePart.ReplaceAllString(field, "${1}"+assumption.AnyNumber+"${2}")
+	}
+	return strings.Join(fields, "_")
 }
