@@ -34,7 +34,7 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 	for index := int32(len(r.trace.Calls) - 1); index >= 0; index-- {
 		if call := &r.trace.Calls[index]; int(call.Rank) == rank.index && call.Parent == trace.None && call.Begin != trace.None {
 			if event.Site = call.Site; r.failedCalls[index] || len(rank.openCalls) > 0 {
-				event.Name = strings.TrimSpace(call.Name + " " + call.Path)
+				event.Name, event.NewPath = strings.TrimSpace(call.Name+" "+call.Path), call.NewPath
 			}
 			break
 		}
@@ -46,7 +46,7 @@ func (r *recorder) addRankError(rank *tracedRank, err error) {
 			event.Site = r.getSiteIndex(site)
 		}
 		if isFailedRead {
-			event.Name = read.name + " " + read.path
+			event.Name, event.NewPath = read.name+" "+read.path, ""
 		}
 	}
 	r.trace.Events, r.hasRankError = append(r.trace.Events, event), true

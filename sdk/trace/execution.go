@@ -124,7 +124,7 @@ func (e Execution) hasCoverage(kind string) bool {
 const RankErrorOffset = -1
 
 // IsRankError reports whether e is the end of a rank that has returned an error.
-// Data is then the error's text, Name the failed call and Site its line, if a call failed.
+// Data is then the error's text, Name the failed call, NewPath its destination and Site its line, if a call failed.
 func (e *Event) IsRankError() bool { return e.Op == Mark && e.Offset == RankErrorOffset }
 
 // Race is a pair of conflicting calls whose order the recorder has chosen.
