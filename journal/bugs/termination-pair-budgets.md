@@ -5,7 +5,7 @@
 - **Cause:** `decideLeaves`, `listCauses` and `CompleteRules` made any number of queries. Their work, and that of a discarded evaluation, was not charged.
   Each group of ranks had its own budget. If the first crashes were divided into parts, the pairs included first crashes that fail alone.
 - **Fix:** each of those searches has a total, and leaves a limit in the report. All work is charged. Costly pairs defer the selection, so the first execution is explored
-  and its findings are published meanwhile. A job with a finding drops its remaining pairs after 24 s of work, with a limit. Rounds of pairs grow with the work so far.
+  and its findings are published meanwhile. A job with a finding drops its remaining pairs after 100 s of work, with a limit. Rounds of pairs grow with the work so far.
 - **Failed attempts:** none.
 - **Cost:** past those budgets, the count of failed states is a lower bound, and the job is `UNKNOWN` once its findings are accepted. The first crashes of a script with a `restart`
   stay in one unit for up to 8 s. The pairs of many groups take a few more rounds.

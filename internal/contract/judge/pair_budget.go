@@ -11,8 +11,10 @@ import (
 
 const (
 	// pairWorkPerRun is the work, for each run of the run budget, after which a job with a finding evaluates no further
-	// pairs: by default about 24 seconds.
-	pairWorkPerRun = 2 * searchWorkPerRun
+	// pairs: by default about 100 seconds. A job whose findings are accepted needs all its pairs for a verdict.
+	pairWorkPerRun = 8 * searchWorkPerRun
+	// pairRoundWorkPerRun is the work, for each run of the run budget, that an early round of pairs may take.
+	pairRoundWorkPerRun = 2 * searchWorkPerRun
 	// The pairs of one item may take these multiples of Selector.ClassWorkLimit, with and without a known finding.
 	failingPairWorkFactor, passingPairWorkFactor = 8, 32
 	// undividedRestartFactor multiplies the work from which the first crashes of a restart are divided. The pairs exclude only
@@ -55,10 +57,10 @@ func (s *Selector) dropPairItems() {
 }
 
 // limitPairRound returns the length of the prefix of the queue whose pairs of crashes are expected to take at most as much
-// work as the loop so far, or as the budget. Other pairs would be evaluated in vain if one of these fails.
+// work as the loop so far, or as pairRoundWorkPerRun. Other pairs would be evaluated in vain if one of these fails.
 func (s *Selector) limitPairRound() int {
 	p := &s.Progress
-	remainingCount := max(p.Work, pairWorkPerRun*min(s.getRunBudget(), 1<<32)) / s.getMeanWork()
+	remainingCount := max(p.Work, pairRoundWorkPerRun*min(s.getRunBudget(), 1<<32)) / s.getMeanWork()
 	remainingCount = min(remainingCount, 2*explore.Work(p.ItemCount+1)) // The first crashes predict little of the pairs.
 	for index, item := range p.Queue {
 		if item.IsSecondCrash {
