@@ -101,6 +101,19 @@ func TestMoveBetweenTopLevelDirectoriesKeepsTheReruns(t *testing.T) {
 	requireExecution(t, prepareOptions(t, "", command...), "mkdir /y; mkdir /x")
 }
 
+func TestManyMarksAreHeldAfterTheOtherCalls(t *testing.T) {
+	for markCount, expectedFirst := range map[int]int{minHoldCount: 0, minHoldCount + 1: minHoldCount + 1} {
+		steps := append(slices.Repeat([]capture.Step{{Op: trace.Mark}}, markCount), capture.Step{Op: trace.Rename})
+		test := orderingTest{baseline: &capture.Log{Summary: capture.Summary{Steps: steps}}}
+		for index := range steps {
+			test.firstCandidates = append(test.firstCandidates, index)
+		}
+		if order := slices.Concat(test.groupFirstCandidates()...); len(order) != len(steps) || order[0] != expectedFirst {
+			t.Errorf("with %d marks the order is %v, expected all steps with %d first", markCount, order, expectedFirst)
+		}
+	}
+}
+
 func TestChangeOfATracedRootIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, script := range []string{`rmdir a; mkdir a`, `mv a c; mv c a`, `mv "$PWD" "$PWD.claimed"; mv "$PWD.claimed" "$PWD"`} {

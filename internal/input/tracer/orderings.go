@@ -108,7 +108,41 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	if (!t.baseline.HasRanks || !t.relaxMPI(ctx)) && t.preloadSources(ctx, lineBufferingSource) != nil {
 		t.addUntestedOrderings("without cc, a line in the buffer of a pipe does not overtake a held call", 0)
 	}
-	for plans := t.listInitialPlans(); len(plans) > 0; {
+	for _, stepIndexes := range t.groupFirstCandidates() {
+		if err := t.runInitialPlans(ctx, stepIndexes); err != nil {
+			return err
+		}
+	}
+	for _, runStage := range []func(context.Context) error{
+		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans,
+	} {
+		if err := runStage(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// groupFirstCandidates returns t.firstCandidates in the order of their tests. More than minHoldCount marks come last, so that
+// the holds of progress lines cannot use up the time and the reruns before the other calls are held.
+func (t *orderingTest) groupFirstCandidates() [][]int {
+	var marks, others []int
+	for _, index := range t.firstCandidates {
+		if t.baseline.Steps[index].Op == trace.Mark {
+			marks = append(marks, index)
+		} else {
+			others = append(others, index)
+		}
+	}
+	if len(marks) <= minHoldCount {
+		return [][]int{t.firstCandidates}
+	}
+	return [][]int{others, marks}
+}
+
+// runInitialPlans holds the steps at stepIndexes, and runs the plans that follow from those holds.
+func (t *orderingTest) runInitialPlans(ctx context.Context, stepIndexes []int) error {
+	for plans := t.listInitialPlans(stepIndexes); len(plans) > 0; {
 		var nextPlans []capture.Plan
 		var reorderedSteps []int
 		for index, log := range t.repeatInParallel(ctx, plans) {
@@ -125,14 +159,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		syncs, changes := t.separateSyncs(slices.Sorted(slices.Values(reorderedSteps)))
 		plans = slices.Concat(t.separateTasks(syncs), nextPlans, t.separateTasks(changes))
 	}
-	for _, runStage := range []func(context.Context) error{
-		t.runDirectedPlans, t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans,
-	} {
-		if err := runStage(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return t.runDirectedPlans(ctx)
 }
 
 func (t *orderingTest) runDirectedPlans(ctx context.Context) error {
@@ -203,8 +230,8 @@ func (t *orderingTest) separateSyncs(stepIndexes []int) (syncs, changes []int) {
 // minHoldCount is the number of holds that justifies another rerun, as long as no hold is known to be overtaken.
 const minHoldCount = 16
 
-func (t *orderingTest) listInitialPlans() []capture.Plan {
-	syncs, changes := t.separateSyncs(t.firstCandidates)
+func (t *orderingTest) listInitialPlans(stepIndexes []int) []capture.Plan {
+	syncs, changes := t.separateSyncs(stepIndexes)
 	maxPlanCount := t.MaxRerunCount / budgetFraction
 	return slices.Concat(dividePlan(syncs, min(len(syncs)/minHoldCount, maxPlanCount)),
 		dividePlan(changes, min(len(changes)/minHoldCount, maxPlanCount)))
