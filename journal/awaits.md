@@ -32,5 +32,5 @@ which it has continued before.
 ## Consequences
 
 An error of one rank hides the timeouts of the others in that execution, since it may be their cause. An error that is possible only after a
-premature timeout counts as the report of that timeout, unless a later read or a variable of its condition has a race of its own. So a loop that tests a
-stop flag still excuses the refused call that follows it, if another rank later makes that call succeed. `test/schedules/testdata/errors` has the scripts.
+premature timeout counts as the report of that timeout, unless a later read or a variable of its condition has a race of its own, or a further
+execution that reverses an earlier race has the same timeout without the `fail`. So a loop that tests a stop flag still excuses the refused call that follows it, if another rank later makes that call succeed. `test/schedules/testdata/errors` has the scripts.

@@ -3,6 +3,7 @@ package recorder
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
@@ -55,23 +56,35 @@ func (e steppedExecution) listAttempts(rank *tracedRank, ended *timeout) (attemp
 	return attempts
 }
 
-// findCausingTimeout returns the timeout of rank that is the last race before its error, or nil. A refused call must precede
-// any change of the rank.
-func (e steppedExecution) findCausingTimeout(rank *tracedRank) *timeout {
+// listCausingTimeouts returns the timeouts of rank that can be the last race before its error, from the last to the first. A refused
+// call must precede any change of the rank.
+func (e steppedExecution) listCausingTimeouts(rank *tracedRank) iter.Seq[*timeout] {
 	isRefusedCall, isExplicit := rank.classifyError()
 	end := len(rank.observations)
 	if isRefusedCall && end > 0 && e.maySucceedLater(rank, rank.observations[end-1]) {
 		end--
 	} else if !isExplicit {
-		return nil
+		return slices.Values([]*timeout{})
 	}
-	for index := len(rank.timeouts) - 1; index >= 0; index-- {
-		candidate := &rank.timeouts[index]
-		if (!isRefusedCall || candidate.changeCount == rank.observations[end].changeCount) && !e.hasOtherCause(rank, candidate, end) {
-			return candidate
+	return func(yield func(*timeout) bool) {
+		for index := len(rank.timeouts) - 1; index >= 0; index-- {
+			candidate := &rank.timeouts[index]
+			if (!isRefusedCall || candidate.changeCount == rank.observations[end].changeCount) && !e.hasOtherCause(rank, candidate, end) &&
+				!yield(candidate) {
+				return
+			}
 		}
 	}
-	return nil
+}
+
+// findCausingTimeout returns the first result of listCausingTimeouts after which the error needs no earlier race, or nil.
+func (e steppedExecution) findCausingTimeout(rank *tracedRank, runProbe probeFunction) (*timeout, error) {
+	for candidate := range e.listCausingTimeouts(rank) {
+		if needsRace, err := e.needsEarlierRace(rank, candidate, runProbe); err != nil || !needsRace {
+			return candidate, err
+		}
+	}
+	return nil, nil
 }
 
 // maySucceedLater reports whether another rank changes what refused has read, or may have ended before it could.
@@ -83,10 +96,8 @@ func (e steppedExecution) maySucceedLater(rank *tracedRank, refused observation)
 	})
 }
 
-// hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for.
-// Of those before the loop, only the inputs of the error count. Other waits have their own timeouts.
-func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
-	var awaited []int
+// listAwaitedChanges returns the later changes of what the attempts that can end the loop of candidate have read.
+func (e steppedExecution) listAwaitedChanges(rank *tracedRank, candidate *timeout) (awaited []int) {
 	decisive := timeout{awaited: slices.DeleteFunc(slices.Clone(candidate.awaited), func(index int) bool {
 		_, isIncidental := slices.BinarySearch(candidate.incidental, index)
 		return isIncidental
@@ -94,28 +105,47 @@ func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, en
 	for _, read := range slices.Concat(e.listAttempts(rank, &decisive)...) {
 		awaited = append(awaited, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
 	}
+	return awaited
+}
+
+// hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for.
+// Of those before the loop, only the inputs of the error count. If the error tests the result of the loop, its inputs may only
+// select that loop, so it leaves each race that a probe can reverse to needsEarlierRace. Other waits have their own timeouts.
+func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
+	awaited := e.listAwaitedChanges(rank, candidate)
+	limits := e.listFirstSteps(awaited)
 	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
 	var inputs []Site
 	if located, isLocated := errors.AsType[errorWithSite](rank.result); isLocated {
 		site := located.GetSiteWithCallers()
 		inputs = rank.failureInputs[Site{File: site.File, Line: site.Line}]
 	}
-	isInput := func(frame Site) bool { return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line}) }
+	isInput := func(index int) bool {
+		return inputs != nil && slices.ContainsFunc(rank.observations[index].site.ListFrames(), func(frame Site) bool {
+			return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line})
+		})
+	}
+	testsLoop := candidate.failsAtLimit || !candidate.isRepetition && slices.ContainsFunc(candidate.awaited, func(index int) bool {
+		_, isIncidental := slices.BinarySearch(candidate.incidental, index)
+		return !isIncidental && isInput(index)
+	})
 	phase := e.steps[rank.observations[candidate.end-1].steps[0]].Phase
 	for index, observed := range rank.observations[:end] {
 		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
+		_, isIndecisive := slices.BinarySearch(candidate.indecisive, index)
 		isEarlier := index < candidate.start
-		if isAttempt || !isEarlier && index < candidate.checkedStart ||
-			isEarlier && (inputs == nil || !slices.ContainsFunc(observed.site.ListFrames(), isInput)) {
+		if isAttempt || !isEarlier && index < candidate.checkedStart || (isEarlier || isIndecisive && testsLoop) && !isInput(index) {
 			continue
 		}
-		var changes []int
-		for _, read := range e.listReads(observed) {
-			if changes = append(changes, e.listConflicts(read)...); e.steps[read].Phase > phase {
-				return true
-			}
+		if slices.ContainsFunc(e.listReads(observed), func(read int) bool { return e.steps[read].Phase > phase }) {
+			return true
 		}
-		if len(changes) > 0 && !observed.isPolled && !slices.ContainsFunc(changes, isAwaited) {
+		if observed.isPolled {
+			continue
+		}
+		changes := e.listRacingChanges(rank, candidate, index)
+		isProbed := testsLoop && (isEarlier || isIndecisive) && slices.ContainsFunc(changes, func(change int) bool { return change < limits[e.steps[change].Rank] })
+		if len(changes) > 0 && !isProbed && !slices.ContainsFunc(changes, isAwaited) {
 			return true
 		}
 	}
@@ -127,8 +157,9 @@ func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, en
 func (e steppedExecution) listEndSteps() []int {
 	endSteps := slices.Repeat([]int{len(e.steps)}, len(e.ranks))
 	for index, rank := range e.ranks {
-		if cause := e.findCausingTimeout(rank); cause != nil {
+		for cause := range e.listCausingTimeouts(rank) {
 			endSteps[index] = rank.observations[cause.start].steps[0]
+			break
 		}
 	}
 	return endSteps
@@ -182,8 +213,8 @@ func (e steppedExecution) reportsTimeout(rank *tracedRank, causes []*timeout) bo
 	return false
 }
 
-// probeFunction repeats an execution, but never selects rank from the step pauseStep on.
-type probeFunction func(rank, pauseStep int) (*recorder, error)
+// probeFunction repeats an execution, but applies restrictRanks from the step pauseStep on.
+type probeFunction func(pauseStep int, restrictRanks rankRestriction) (*recorder, error)
 
 // hasPrematureTimeout reports whether one of ended, which is indexed by rank, is not nil and premature.
 func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFunction) (bool, error) {
@@ -202,7 +233,7 @@ func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFu
 		}
 	}
 	for _, reads := range undecided {
-		probed, err := runProbe(e.steps[reads[0]].Rank, reads[len(reads)-1])
+		probed, err := runProbe(reads[len(reads)-1], func(_ *recorder, isReady []bool) { isReady[e.steps[reads[0]].Rank] = false })
 		if err != nil {
 			return false, err
 		}
@@ -222,7 +253,9 @@ func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, e
 	}
 	e, causes, ended := newSteppedExecution(r), make([]*timeout, len(r.ranks)), make([]*timeout, len(r.ranks))
 	for index, rank := range r.ranks {
-		causes[index] = e.findCausingTimeout(rank)
+		if causes[index], err = e.findCausingTimeout(rank, runProbe); err != nil {
+			return nil, err
+		}
 		ended[index] = cmp.Or(causes[index], findAbandonedWait(rank))
 	}
 	hasOtherError := false

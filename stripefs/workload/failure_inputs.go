@@ -32,11 +32,11 @@ func (s *instrumentedScript) addFailureInputs(function *syntax.DefStmt) {
 	})
 }
 
-// listInputLines returns the lines of the assignments of function whose values can reach condition.
+// listInputLines returns the lines of condition, and of the assignments of function whose values can reach it.
 func listInputLines(function *syntax.DefStmt, condition syntax.Expr) (lines []trace.Site) {
 	variables := findUses(condition)
 	for count := -1; count != len(variables); {
-		count, lines = len(variables), nil
+		count, lines = len(variables), appendLines(nil, condition)
 		syntax.Walk(function, func(node syntax.Node) bool {
 			assignment, isAssignment := node.(*syntax.AssignStmt)
 			if !isAssignment {
@@ -46,13 +46,17 @@ func listInputLines(function *syntax.DefStmt, condition syntax.Expr) (lines []tr
 				if variables[name] == noUse {
 					continue
 				}
-				variables = mergeSets(variables, findUses(assignment.RHS))
-				for start, end := assignment.Span(); start.Line <= end.Line; start.Line++ {
-					lines = append(lines, trace.Site{File: start.Filename(), Line: int(start.Line)})
-				}
+				variables, lines = mergeSets(variables, findUses(assignment.RHS)), appendLines(lines, assignment)
 			}
 			return true
 		})
+	}
+	return lines
+}
+
+func appendLines(lines []trace.Site, node syntax.Node) []trace.Site {
+	for start, end := node.Span(); start.Line <= end.Line; start.Line++ {
+		lines = append(lines, trace.Site{File: start.Filename(), Line: int(start.Line)})
 	}
 	return lines
 }

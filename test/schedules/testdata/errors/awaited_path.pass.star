@@ -1,0 +1,11 @@
+ranks = 2
+def wait(io, p):
+    for _ in range(50):
+        if io.exists(p): return True
+    return False
+def run(io, rank):
+    if rank == 0:
+        f = io.create("/t"); io.write(f,0,"/result"); io.rename("/t","/job"); io.create("/result"); return
+    if not wait(io, "/job"): fail("timeout")
+    path = str(io.read_file("/job"))
+    if not wait(io, path): fail("timeout")

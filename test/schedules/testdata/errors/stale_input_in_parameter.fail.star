@@ -1,0 +1,13 @@
+ranks = 2
+def compute(io, has):
+    for step in range(3):
+        if io.exists("/stop"):
+            return
+        io.close(io.create("/out%d" % step))
+    if not has: fail("no input")
+def run(io, rank):
+    if rank == 0:
+        io.create("/input")
+        io.create("/stop")
+        return
+    compute(io, io.exists("/input"))
