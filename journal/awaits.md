@@ -27,7 +27,7 @@ attempt, so by induction in one without a later change. A linearization copies t
 could be a timeout, unless the rank has only retried a file that no other rank names.
 
 A loop has reached its limit if it has no element left, if a test of a variable that only counts iterations ends it, or if it ends after results with
-which it has continued before.
+which it has continued before, or after as many attempts as in a further execution whose results stay the same.
 
 ## Consequences
 

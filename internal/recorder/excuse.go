@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"cmp"
-	"errors"
 	"iter"
 	"slices"
 
@@ -115,11 +114,8 @@ func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, en
 	awaited := e.listAwaitedChanges(rank, candidate)
 	limits := e.listFirstSteps(awaited)
 	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
-	var inputs []Site
-	if located, isLocated := errors.AsType[errorWithSite](rank.result); isLocated {
-		site := located.GetSiteWithCallers()
-		inputs = rank.failureInputs[Site{File: site.File, Line: site.Line}]
-	}
+	site := rank.getErrorSite()
+	inputs := rank.failureInputs[Site{File: site.File, Line: site.Line}]
 	isInput := func(index int) bool {
 		return inputs != nil && slices.ContainsFunc(rank.observations[index].site.ListFrames(), func(frame Site) bool {
 			return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line})
@@ -253,6 +249,9 @@ func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, e
 	}
 	e, causes, ended := newSteppedExecution(r), make([]*timeout, len(r.ranks)), make([]*timeout, len(r.ranks))
 	for index, rank := range r.ranks {
+		if err := e.addHiddenTimeout(rank, runProbe); err != nil {
+			return nil, err
+		}
 		if causes[index], err = e.findCausingTimeout(rank, runProbe); err != nil {
 			return nil, err
 		}

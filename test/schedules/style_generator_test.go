@@ -34,6 +34,7 @@ var pollStyles = []string{
 	"waited = 0.0\nwhile waited < 0.5 * LIMIT and not (TEST):\n  waited += 0.5\nif waited >= 0.5 * LIMIT:\n  GIVE_UP\nreturn True",
 	"waited, delay = 0, 1\nwhile not (TEST):\n  waited += delay\n  delay *= 2\n  if waited >= LIMIT:\n    GIVE_UP\nreturn True",
 	"for _ in range(2):\n  for _ in range(LIMIT - 1):\n    if TEST:\n      return True\n  print(\"limit\")\nGIVE_UP",
+	"state = {\"left\": LIMIT}\nwhile state[\"left\"] > 0:\n  state[\"left\"] -= 1\n  if TEST:\n    return True\nGIVE_UP",
 	"for index, delay in enumerate([1, 2, 4][:LIMIT]):\n  if TEST:\n    return True\nGIVE_UP",
 	"count, is_found = 0, False\nwhile not is_found and count < LIMIT:\n  is_found = TEST\n  count += 1\nif not is_found:\n  GIVE_UP\nreturn True",
 	"def retry(left):\n  if TEST:\n    return True\n  if left == 1:\n    GIVE_UP\n  return retry(left - 1)\nreturn retry(LIMIT)",

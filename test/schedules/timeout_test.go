@@ -122,11 +122,9 @@ def run(io, rank):
             return
     fail("timeout")
 `
-	var violation error
 	for _, recorded := range recordScript(t, source, workload.Options{NewSelector: newSelector}) {
 		if messages := listRankErrors(recorded); messages != nil {
-			violation = fmt.Errorf("an execution has the errors %q, expected none", messages)
+			t.Errorf("an execution has the errors %q, expected none", messages)
 		}
 	}
-	testutil.ExpectKnownBug(t, "a limit outside a numeric variable is no timeout if the last attempt has a new result", violation)
 }

@@ -1,0 +1,114 @@
+package recorder
+
+import (
+	"errors"
+	"slices"
+)
+
+// The interpreter does not recognize every limit, for example the length of a list of delays. If the last attempt of such a loop
+// has a new result, only another execution tells whether the limit or that result has ended it.
+
+// listLastRetries returns the indexes of the last observation that a loop or a recursion has repeated, in ascending order, or nil.
+func (a *awaitState) listLastRetries() (retries []int) {
+	type retryKey struct {
+		observationKey
+		callers string
+	}
+	indexes := map[retryKey][]int{}
+	for index, observed := range a.observations {
+		key := retryKey{observed.observationKey, observed.site.Callers}
+		if observed.recursion.depth > 0 {
+			key.callers = ""
+		}
+		if indexes[key] = append(indexes[key], index); len(indexes[key]) > 1 {
+			retries = indexes[key]
+		}
+	}
+	return retries
+}
+
+// getErrorSite returns the zero value if t has no error of a script.
+func (t *tracedRank) getErrorSite() Site {
+	if located, isLocated := errors.AsType[errorWithSite](t.result); isLocated && t.hasReturned {
+		return located.GetSiteWithCallers()
+	}
+	return Site{}
+}
+
+// addHiddenTimeout adds a timeout for the last retries of rank if a probe in which their results stay those of the first has
+// a timeout after equally many of them, and then the same error.
+func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunction) error {
+	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit {
+		return nil
+	}
+	retries := rank.listLastRetries()
+	if retries == nil {
+		return nil
+	}
+	first, last := retries[0], retries[len(retries)-1]
+	isChange := func(step ClassStep) bool { return step.isChange && step.Rank != rank.index }
+	pauseStep, lastSteps := rank.observations[first].steps[0], rank.observations[len(rank.observations)-1].steps
+	if slices.ContainsFunc(rank.timeouts, func(known timeout) bool { return known.end > last }) ||
+		!slices.ContainsFunc(e.steps[pauseStep:lastSteps[len(lastSteps)-1]], isChange) {
+		return nil
+	}
+	probed, err := runProbe(pauseStep, newReversalRestriction(rank.index, pauseStep, make([]int, len(e.ranks)), func(*tracedRank) bool { return true }))
+	if err != nil {
+		return err
+	}
+	repeated := probed.ranks[rank.index]
+	hasKey := func(observed observation) bool {
+		return observed.observationKey == rank.observations[first].observationKey
+	}
+	if repeated.getErrorSite() != rank.getErrorSite() || countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
+		return nil
+	}
+	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
+		end := len(rank.observations) - (len(repeated.observations) - cause.end)
+		if end > last && slices.ContainsFunc(cause.awaited, func(index int) bool { return hasKey(repeated.observations[index]) }) {
+			added := timeout{start: min(cause.start, first), end: end, isIdle: cause.isIdle, isRepetition: cause.isRepetition}
+			rank.timeouts = append(rank.timeouts, rank.copyAttempts(added, last, repeated, cause))
+			break
+		}
+	}
+	return nil
+}
+
+// copyAttempts completes added, whose observation at lastRetry is in its last iteration, with the attempts that cause, a timeout
+// of repeated, has. Those after lastRetry are attempts that have got further.
+func (t *tracedRank) copyAttempts(added timeout, lastRetry int, repeated *tracedRank, cause *timeout) timeout {
+	hasKey := func(indexes []int, key observationKey) bool {
+		return slices.ContainsFunc(indexes, func(index int) bool { return repeated.observations[index].observationKey == key })
+	}
+	added.checkedStart, added.changeCount = added.end, t.observations[lastRetry].changeCount
+	if cause.checkedStart < cause.end {
+		added.checkedStart = added.start
+	}
+	isListed := map[observationKey]bool{}
+	for index := added.end - 1; index >= added.start; index-- {
+		key := t.observations[index].observationKey
+		isNew := index > lastRetry && !slices.ContainsFunc(repeated.observations, func(other observation) bool { return other.observationKey == key })
+		if isNew || hasKey(cause.attempts, key) {
+			added.attempts = append(added.attempts, index)
+		}
+		if !isListed[key] && (isNew || hasKey(cause.awaited, key)) {
+			if added.awaited = append(added.awaited, index); hasKey(cause.incidental, key) {
+				added.incidental = append(added.incidental, index)
+			}
+		}
+		isListed[key] = true
+	}
+	slices.Reverse(added.attempts)
+	slices.Reverse(added.awaited)
+	slices.Reverse(added.incidental)
+	return added
+}
+
+func countMatches(observations []observation, isMatch func(observation) bool) (count int) {
+	for _, observed := range observations {
+		if isMatch(observed) {
+			count++
+		}
+	}
+	return count
+}
