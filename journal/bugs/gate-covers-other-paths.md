@@ -13,3 +13,5 @@
 
 - **Cost:** a race in many ranks or steps has one rule for each pair of paths.
 - **Test:** the cases, `TestStablePatternsMatchOnlyOtherRuns` and `TestModuleRemovesAJobOnlyInEarlierReleases`.
+- **Failed attempt:** the ledger first kept every job of a path that became a module. That included the erroneous job which a module gets while the script that
+  loads it has a syntax error, so `batches/syntax-error-makes-module-a-job` failed. A job whose first unit ends with an error is now replaced.

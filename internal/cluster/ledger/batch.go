@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // formerWorkloadError is the error of an entry that has a job, and whose path has become a module or a directory.
@@ -87,7 +88,7 @@ func (l *Ledger) applyManifest(submit Submit, results []api.SubmitResult, now ti
 	keepsFormerWorkloads := previous != nil && l.Includes(Release{EngineVersion: "7"})
 	for _, input := range submit.Request.Entries {
 		if keepsFormerWorkloads && input.Error == "" && !input.IsSuperseded &&
-			previous.Entries[getEntryKey(digest.HashBytes([]byte(input.Path)), input.Settings)].JobID != "" {
+			l.wasWorkload(previous.Entries[getEntryKey(digest.HashBytes([]byte(input.Path)), input.Settings)]) {
 			input.Error = formerWorkloadError
 		}
 		addEntry(input, "")
@@ -101,6 +102,14 @@ func (l *Ledger) applyManifest(submit Submit, results []api.SubmitResult, now ti
 	if len(entries) > 0 {
 		l.setEntries(l.ensureBatch(batchKey{submit.Developer, submit.Request.Batch}, now), submit.Request.RequestKey, entries)
 	}
+}
+
+// wasWorkload reports whether previous has a job that has judged states, or still may. A module has a job that ends with
+// an error in its first unit if the script that loads it cannot be parsed.
+func (l *Ledger) wasWorkload(previous entry) bool {
+	record := l.jobsByID[previous.JobID]
+	isUnrecorded := record != nil && record.Status == report.Error && record.CommittedUnitCount <= 1 && len(record.Summary.Findings) == 0
+	return previous.JobID != "" && !isUnrecorded
 }
 
 // Removal removes entries from a batch of Developer.
