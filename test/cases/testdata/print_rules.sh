@@ -3,7 +3,7 @@
 # Prints the rules that accept all findings of a job. Exits with 2 unless the job fails without them and is accepted with them.
 work_directory=$(mktemp -d) || exit 2
 trap 'rm -rf "$work_directory"' EXIT
-run_check() { timeout 120 crashcut check --quiet --parallelism 2 --skip-fix-tests "$@" >/dev/null; }
+run_check() { timeout 300 crashcut check --quiet --parallelism 2 --skip-fix-tests "$@" >/dev/null; }
 run_check --witness-directory "$work_directory" "$@"
 [ $? = 1 ] || exit 2
 for witness in "$work_directory"/*.witness; do

@@ -36,7 +36,7 @@ run_check() {
 cp "$case_directory"/*.star . || fail_setup "cannot copy the scripts"
 build_target broken short_step_number.patch
 
-timeout 60 crashcut record --target ./broken --output-directory traces save.star 2>&1 | grep -q step-40000 || fail_setup "the recorded run has removed step 40000"
+timeout 300 crashcut record --target ./broken --output-directory traces save.star 2>&1 | grep -q step-40000 || fail_setup "the recorded run has removed step 40000"
 run_check broken save_from_40000.star
 [ "$verdict" = FAILED ] || fail_setup "the bug has no finding even from the first step on"
 

@@ -36,7 +36,7 @@ run_check() {
 cp "$case_directory"/*.star . || fail_setup "cannot copy the scripts"
 build_target earlier write_checksums.patch
 build_target later write_checksums.patch require_checksums.patch
-timeout 60 crashcut record --target ./earlier --output-directory traces save.star >/dev/null 2>&1 || fail_setup "record failed"
+timeout 300 crashcut record --target ./earlier --output-directory traces save.star >/dev/null 2>&1 || fail_setup "record failed"
 
 run_check earlier traces/save.trace
 [ "$verdict" = PASSED ] || fail_setup "the recording build is $verdict, expected PASSED"

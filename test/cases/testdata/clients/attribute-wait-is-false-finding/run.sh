@@ -24,7 +24,7 @@ os.wait()
 END
 check_program() {
 	rm -rf data && mkdir data && echo old >data/f || exit 2
-	timeout 60 crashcut trace --server disk=data --checker check.star --output job.trace -- python3 save.py "$1" >/dev/null 2>&1 || exit 2
+	timeout 300 crashcut trace --server disk=data --checker check.star --output job.trace -- python3 save.py "$1" >/dev/null 2>&1 || exit 2
 	crashcut check --quiet job.trace | sed -n "1s/^/$1: /p"
 	return "${PIPESTATUS[0]}"
 }

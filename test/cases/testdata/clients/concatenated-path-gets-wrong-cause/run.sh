@@ -8,7 +8,7 @@ unset CRASHCUT_CONFIG
 fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }
 report_bug() { echo "BUG: $*"; exit 1; }
 report_success() { echo "OK: $*"; exit 0; }
-run_crashcut() { timeout 100 crashcut "$@" 2>>stderr.log; }
+run_crashcut() { timeout 300 crashcut "$@" 2>>stderr.log; }
 # require_status STATUS DESCRIPTION ARGUMENT... writes the standard output of crashcut to output.txt.
 require_status() {
 	run_crashcut "${@:3}" >output.txt

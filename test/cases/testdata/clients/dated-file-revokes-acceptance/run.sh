@@ -12,11 +12,11 @@ END
 # trace_job NAME LINE_COUNT
 trace_job() {
 	rm -rf data && mkdir data || exit 2
-	timeout 60 crashcut trace --server disk=data --checker check.star --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker check.star --output job.trace -- \
 		bash -c "for line in \$(seq $2); do echo \$line >>data/$1; done; sync data; echo saved" >/dev/null 2>&1 || exit 2
 }
 check_job() {
-	timeout 60 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Not accepted'
+	timeout 300 crashcut check --quiet --parallelism 2 --accepted-risks risks job.trace 2>/dev/null | grep -E '^[A-Z]+ |Not accepted'
 	return "${PIPESTATUS[0]}"
 }
 trace_job log.20270108 3

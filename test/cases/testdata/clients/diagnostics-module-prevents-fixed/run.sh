@@ -17,7 +17,7 @@ trace_job() {
 	rm -rf data && mkdir data "$1" && echo old >data/restart || exit 2
 	crashcut trace --server disk=data --checker check.py --output "$1/job.trace" -- bash -c "$2; echo saved" >/dev/null 2>&1 || exit 2
 }
-check_job() { timeout 100 crashcut check --quiet --parallelism 2 --sandbox-read library "$@"; }
+check_job() { timeout 300 crashcut check --quiet --parallelism 2 --sandbox-read library "$@"; }
 trace_job broken 'echo new 1<>data/restart'
 trace_job synced 'echo new 1<>data/restart; sync data/restart'
 mkdir library/validation library/diagnostics

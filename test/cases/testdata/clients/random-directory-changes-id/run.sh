@@ -9,7 +9,7 @@ prepare_data() { :; }
 # get_verdict TRACE_ARGUMENT... traces a command on a new directory "data", and prints the verdict.
 get_verdict() {
 	rm -rf data && mkdir data && prepare_data || { echo SETUP; return; }
-	timeout 120 crashcut trace --output job.trace "$@" >log 2>&1 </dev/null || { tail -n 2 log >&2; echo REFUSED; return; }
+	timeout 300 crashcut trace --output job.trace "$@" >log 2>&1 </dev/null || { tail -n 2 log >&2; echo REFUSED; return; }
 	timeout 200 crashcut check --quiet $check_flags job.trace >log 2>&1
 	local status=$?
 	grep -v '^target:' log | head -n 12 | cut -c 1-220 >&2

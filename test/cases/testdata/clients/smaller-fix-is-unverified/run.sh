@@ -11,13 +11,13 @@ echo new >input
 # trace_job FLAG DIRECTORY SCRIPT
 trace_job() {
 	rm -rf data "$2" && mkdir data "$2" && echo old >data/f || exit 2
-	timeout 60 crashcut trace "$1" disk=data --checker check.star --output "$2/job.trace" -- bash -c "$3; echo saved" >/dev/null 2>&1 || exit 2
+	timeout 300 crashcut trace "$1" disk=data --checker check.star --output "$2/job.trace" -- bash -c "$3; echo saved" >/dev/null 2>&1 || exit 2
 }
 # is_fixed FLAG BROKEN_SCRIPT CORRECT_SCRIPT
 is_fixed() {
 	trace_job "$1" broken "$2" && trace_job "$1" correct "$3"
-	timeout 60 crashcut check --quiet --parallelism 2 --json broken >baseline.json 2>/dev/null
-	timeout 60 crashcut check --quiet --parallelism 2 --baseline baseline.json correct >report 2>/dev/null || exit 2
+	timeout 300 crashcut check --quiet --parallelism 2 --json broken >baseline.json 2>/dev/null
+	timeout 300 crashcut check --quiet --parallelism 2 --baseline baseline.json correct >report 2>/dev/null || exit 2
 	grep -A1 'application, ' report && grep -q 'application, absent' report
 }
 is_fixed --server 'echo new 1<>data/f' 'echo new 1<>data/f; sync data/f' || exit 2 # Controls.

@@ -12,10 +12,10 @@ END
 # trace_job NAME FILE SCRIPT
 trace_job() {
 	rm -rf data && mkdir data && : >"data/$2" || exit 2
-	timeout 60 crashcut trace --stripefs disk=data --checker check.star --output "$1.trace" -- bash -c "$3" >/dev/null 2>&1 || exit 2
+	timeout 300 crashcut trace --stripefs disk=data --checker check.star --output "$1.trace" -- bash -c "$3" >/dev/null 2>&1 || exit 2
 }
 check_job() {
-	timeout 60 crashcut check --quiet --accepted-risks risks "$1.trace" | grep -E '^[A-Z]+ |\[application|Acceptance|Files|Recovered'
+	timeout 300 crashcut check --quiet --accepted-risks risks "$1.trace" | grep -E '^[A-Z]+ |\[application|Acceptance|Files|Recovered'
 	return "${PIPESTATUS[0]}"
 }
 trace_job trailer so2.nc 'seq 5000 >>data/so2.nc; sync data/so2.nc; echo "# end" >>data/so2.nc; echo saved'

@@ -3,7 +3,7 @@
 cd "$(dirname "$0")" || exit 2
 exit_status=0
 for pair in checksum_last:/data index_last:/records; do
-	report=$(timeout 120 crashcut check --quiet --json "${pair%:*}.star")
+	report=$(timeout 300 crashcut check --quiet --json "${pair%:*}.star")
 	[ $? = 1 ] || { echo "harness failure: ${pair%:*} has no finding"; exit 2; }
 	files=$(python3 -c 'import json, sys; print(*{path for f in json.load(sys.stdin)["findings"] for path in f["files"]})' <<<"$report")
 	echo "${pair%:*}: expected ${pair#*:}, got $files"

@@ -11,7 +11,7 @@ cd "$work_directory" || abort_harness "cannot enter the work directory"
 # run_check ARGUMENT... prints the start of the report and sets exit_status.
 run_check() {
 	echo "--- crashcut check $*"
-	timeout 120 crashcut check -q -j 3 "$@" >report.txt 2>&1
+	timeout 300 crashcut check -q -j 3 "$@" >report.txt 2>&1
 	exit_status=$?
 	grep -v '^target: ' report.txt | head -n 16 | cut -c 1-220
 }

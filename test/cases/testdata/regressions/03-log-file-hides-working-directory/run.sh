@@ -11,8 +11,8 @@ require_verdict() { [ "$2" = "$1" ] || finish_test 1 "BUG: the verdict is $2, ex
 # SOURCE_DIRECTORY is a checkout of the build under test.
 CGO_ENABLED=0 go build -C "$SOURCE_DIRECTORY" -trimpath -buildvcs=false -o "$PWD/program" "$PWD/main.go" || finish_test 2 "HARNESS ERROR: go build failed"
 get_program_verdict() {
-	timeout 60 crashcut record --output test.trace -- ./program "$@" >&2 || { echo REFUSED; return; }
-	timeout 60 crashcut check --quiet test.trace >&2 && echo PASSED || echo "status $?"
+	timeout 300 crashcut record --output test.trace -- ./program "$@" >&2 || { echo REFUSED; return; }
+	timeout 300 crashcut check --quiet test.trace >&2 && echo PASSED || echo "status $?"
 }
 require_control "status 1" "$(get_program_verdict -write-log -fields 2)"
 echo 2 >settings

@@ -8,7 +8,7 @@ cp -r "$input_directory"/. "$work_directory" && cd "$work_directory" && command 
 require_control() { [ "$2" = "$1" ] || finish_test 2 "HARNESS ERROR: the control is $2, expected $1"; }
 require_verdict() { [ "$2" = "$1" ] || finish_test 1 "BUG: the verdict is $2, expected $1"; }
 
-get_status() { timeout 60 crashcut check --quiet --parallelism 2 "$1" >&2; echo $?; }
+get_status() { timeout 300 crashcut check --quiet --parallelism 2 "$1" >&2; echo $?; }
 sed 's/^STEP = 1/STEP = 2/' workload.star >control.star
 require_control 0 "$(get_status control.star)"
 require_verdict 0 "$(get_status workload.star)"

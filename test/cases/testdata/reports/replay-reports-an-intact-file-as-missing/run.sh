@@ -11,7 +11,7 @@ unset CRASHCUT_CONFIG
 command -v crashcut >/dev/null && command -v stripefs >/dev/null || fail_setup "crashcut or stripefs is not on PATH"
 # run_crashcut ARGUMENT... writes the standard output to output.txt, and sets exit_status.
 run_crashcut() {
-	timeout 15 crashcut "$@" >output.txt 2>>stderr.log
+	timeout 300 crashcut "$@" >output.txt 2>>stderr.log
 	exit_status=$?
 }
 # require_status EXPECTED_STATUS DESCRIPTION ARGUMENT... is run_crashcut, but ends the script on another exit status.

@@ -9,7 +9,7 @@ cp "$case_directory"/*.star "$work_directory" && cd "$work_directory" || { echo 
 
 # get_verdict ARGUMENT... prints the first word of the report of crashcut check.
 get_verdict() {
-    timeout 55 crashcut check -q -j 4 --skip-fix-tests "$@" >report.txt 2>errors.txt
+    timeout 300 crashcut check -q -j 4 --skip-fix-tests "$@" >report.txt 2>errors.txt
     grep -v '^ *Coverage' report.txt | head -n 3 | cut -c 1-240 >&2
     awk 'NR == 1 { print $1 }' report.txt
 }

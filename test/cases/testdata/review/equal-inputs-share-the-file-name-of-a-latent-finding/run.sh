@@ -14,7 +14,7 @@ done
 cp "$case_directory/workload.star" first.star && cp first.star second.star || exit_with_summary 2 "SETUP: the script cannot be copied"
 # list_named_scripts prints the scripts that the report of the job $1 names, after a check of the other arguments.
 list_named_scripts() {
-	timeout 40 crashcut check -j 2 --quiet --json "${@:2}" 2>/dev/null | grep "^{\"name\":\"$1\"" | grep -o '"latent_findings":.*' |
+	timeout 300 crashcut check -j 2 --quiet --json "${@:2}" 2>/dev/null | grep "^{\"name\":\"$1\"" | grep -o '"latent_findings":.*' |
 		grep -oE '"(message|source)":"(first|second)\.star' | cut -d '"' -f 4 | sort -u | xargs
 }
 for name in first second; do

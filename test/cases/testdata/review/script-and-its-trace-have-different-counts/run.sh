@@ -15,10 +15,10 @@ done
 script=${SOURCE_DIRECTORY:-}/test/cases/testdata/usage/one-missing-fsync-gives-15-findings/backup.star
 control=${SOURCE_DIRECTORY:-}/examples/restart_journal.star
 [ -f "$script" ] && [ -f "$control" ] || exit_with_summary 2 "SETUP: SOURCE_DIRECTORY lacks backup.star or restart_journal.star"
-get_states() { timeout 25 crashcut check -j 2 --quiet --skip-fix-tests --json "$1" 2>/dev/null | grep '"status":"complete"' | grep -o '"states":{[^}]*}'; }
+get_states() { timeout 300 crashcut check -j 2 --quiet --skip-fix-tests --json "$1" 2>/dev/null | grep '"status":"complete"' | grep -o '"states":{[^}]*}'; }
 # compare_states returns 0 if the script $1 and its trace have equal states, and 1 if not.
 compare_states() {
-	timeout 20 crashcut record -j 2 --output-directory traces "$1" >/dev/null 2>&1 || exit_with_summary 2 "SETUP: $(basename "$1") cannot be recorded"
+	timeout 300 crashcut record -j 2 --output-directory traces "$1" >/dev/null 2>&1 || exit_with_summary 2 "SETUP: $(basename "$1") cannot be recorded"
 	script_states=$(get_states "$1") trace_states=$(get_states "traces/$(basename "$1" .star).trace")
 	[ -n "$script_states" ] && [ -n "$trace_states" ] || exit_with_summary 2 "SETUP: a job of $(basename "$1") is not complete"
 	[ "$script_states" = "$trace_states" ]

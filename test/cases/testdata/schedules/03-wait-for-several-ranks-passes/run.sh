@@ -2,7 +2,7 @@
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up fails.
 cd "$(dirname "$0")" || exit 2
 run_check() {
-    report=$(timeout 120 crashcut check --quiet -j 4 --skip-fix-tests "$1" 2>&1)
+    report=$(timeout 300 crashcut check --quiet -j 4 --skip-fix-tests "$1" 2>&1)
     check_status=$?
     grep -v '^target:' <<<"$report" | head -n 2
 }

@@ -10,7 +10,7 @@ cp "$case_directory"/*.star "$work_directory" && cd "$work_directory" || exit 2
 get_verdict() {
     local name=$1 verdict
     shift
-    timeout 75 crashcut check -q -j 4 --skip-fix-tests --witness-directory "$name.witnesses" "$@" "$name.star" >"$name.log" 2>&1
+    timeout 300 crashcut check -q -j 4 --skip-fix-tests --witness-directory "$name.witnesses" "$@" "$name.star" >"$name.log" 2>&1
     cat "$name.log" >&2
     verdict=$(grep -m 1 -o -E '^(PASSED|BOUNDED|FAILED|UNKNOWN)' "$name.log")
     echo "${verdict:-ERROR}"

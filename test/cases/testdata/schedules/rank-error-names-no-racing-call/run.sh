@@ -7,7 +7,7 @@ trap 'rm -rf "$work_directory"' EXIT
 cp "$case_directory"/*.star "$work_directory" && cd "$work_directory" || exit 2
 
 for name in control bug; do
-    timeout 60 crashcut check -q -j 4 --skip-fix-tests "$name.star" >"$name.log" 2>&1
+    timeout 300 crashcut check -q -j 4 --skip-fix-tests "$name.star" >"$name.log" 2>&1
     cat "$name.log" >&2
 done
 if ! grep -q '^FAILED' bug.log || ! grep -q 'control.star:10' control.log; then

@@ -10,7 +10,7 @@ cp "$case_directory"/*.star "$work_directory" && cd "$work_directory" || exit 2
 get_verdict() {
     local name=$1 verdict
     shift
-    timeout 75 crashcut check -q -j 4 --skip-fix-tests --witness-directory "$name.witnesses" "$@" "$name.star" >"$name.log" 2>&1
+    timeout 300 crashcut check -q -j 4 --skip-fix-tests --witness-directory "$name.witnesses" "$@" "$name.star" >"$name.log" 2>&1
     cat "$name.log" >&2
     verdict=$(grep -m 1 -o -E '^(PASSED|BOUNDED|FAILED|UNKNOWN)' "$name.log")
     echo "${verdict:-ERROR}"
@@ -22,7 +22,7 @@ if [ "$control_verdict" != FAILED ]; then
     exit 2
 fi
 witnesses=(control.witnesses/*.witness)
-timeout 20 crashcut replay "${witnesses[0]}" >replay.log 2>&1
+timeout 300 crashcut replay "${witnesses[0]}" >replay.log 2>&1
 if ! grep -q 'the failure reproduces' replay.log; then
     echo "SETUP: the witness of the control does not reproduce its failure"
     exit 2

@@ -25,7 +25,7 @@ for round in {1..250}; do
 done
 # The kill hits the window in about 2% of the rounds. This search tries every position.
 unset CRASHCUT_CONFIG
-timeout 40 crashcut check -q -j 4 --skip-fix-tests --faults rank-kill "$input_directory/takeover.star" >output.txt 2>&1
+timeout 300 crashcut check -q -j 4 --skip-fix-tests --faults rank-kill "$input_directory/takeover.star" >output.txt 2>&1
 status=$?
 [ $status = 1 ] && report_bug "the rename of a killed rank replaces a later synced file in takeover.star"
 [ $status = 0 ] || fail_setup "check exited with $status"

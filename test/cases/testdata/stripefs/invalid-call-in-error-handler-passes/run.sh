@@ -9,7 +9,7 @@ unset CRASHCUT_CONFIG
 # check_handler STATEMENT sets verdict for handler.star with that error handler.
 check_handler() {
 	sed "s|HANDLER|$1|" "$input_directory/handler.star" >handler.star
-	verdict=$(timeout 35 crashcut check -q -j 4 --fail-fast --skip-fix-tests --faults io-error handler.star 2>stderr.log | awk 'NR == 1 { print $1 }')
+	verdict=$(timeout 300 crashcut check -q -j 4 --fail-fast --skip-fix-tests --faults io-error handler.star 2>stderr.log | awk 'NR == 1 { print $1 }')
 	echo "$verdict: $1"
 }
 

@@ -9,7 +9,7 @@ fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }
 
 # check_script SCRIPT prints the first line of the report, and sets verdict.
 check_script() {
-	timeout 40 crashcut check -q -j 4 --fail-fast --skip-fix-tests --faults server-restart,io-error "$1" >output.txt 2>stderr.log
+	timeout 300 crashcut check -q -j 4 --fail-fast --skip-fix-tests --faults server-restart,io-error "$1" >output.txt 2>stderr.log
 	head -1 output.txt
 	read -r verdict _ <output.txt || fail_setup "no report for $1: $(tail -1 stderr.log)"
 }

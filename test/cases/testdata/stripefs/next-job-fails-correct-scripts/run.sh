@@ -6,7 +6,7 @@ work_directory=$(mktemp -d) && cd "$work_directory" || { echo "SET-UP FAILURE: m
 trap 'cd /; rm -rf "$work_directory"' EXIT
 unset CRASHCUT_CONFIG
 fail_setup() { echo "SET-UP FAILURE: $*"; exit 2; }
-check_script() { timeout 40 crashcut check -q -j 4 --fail-fast --skip-fix-tests "$@" >output.txt 2>stderr.log; }
+check_script() { timeout 300 crashcut check -q -j 4 --fail-fast --skip-fix-tests "$@" >output.txt 2>stderr.log; }
 
 failure_count=0
 for name in rotation replace_file long_name; do

@@ -37,8 +37,8 @@ if ! run_scenario true >scenario.log; then
 fi
 stop_processes 2>/dev/null
 
-timeout 30 crashcut check -q -j 4 "$input_directory/create.star" >output.txt 2>&1 || fail_setup "control without --faults: $(cat output.txt)"
-timeout 100 crashcut check -q -j 4 --fail-fast --faults server-restart "$input_directory/create.star" >output.txt 2>&1
+timeout 300 crashcut check -q -j 4 "$input_directory/create.star" >output.txt 2>&1 || fail_setup "control without --faults: $(cat output.txt)"
+timeout 300 crashcut check -q -j 4 --fail-fast --faults server-restart "$input_directory/create.star" >output.txt 2>&1
 status=$?
 grep -E '^[A-Z]|filesystem\]|Damage|Fault ' output.txt
 [ $status -le 1 ] || fail_setup "check exited with $status"

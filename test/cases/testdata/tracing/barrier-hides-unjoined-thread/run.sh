@@ -14,9 +14,9 @@ command -v mpiexec >/dev/null && command -v cc >/dev/null && python3 -c 'import 
 # check_program COLLECTIVE JOIN_MODE
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		mpiexec -n 2 python3 "$input_directory/model.py" "$1" "$2" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

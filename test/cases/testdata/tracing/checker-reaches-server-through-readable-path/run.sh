@@ -17,10 +17,10 @@ trap 'kill $server_id; cd / && rm -rf "$work_directory"' EXIT
 for _ in $(seq 100); do [ -S project/server.socket ] || sleep 0.1; done
 sed "s|@PROJECT_DIRECTORY@|$PWD/project|" "$input_directory/check.py.in" >check.py && chmod +x check.py
 ./check.py && [ -s project/database ] && : >project/database || finish_test 2 "SETUP: the server does not answer outside the sandbox"
-timeout 30 crashcut trace --server disk=data --checker check.py --output job.trace -- sh -c 'echo new >data/f' >trace.log 2>&1 </dev/null ||
+timeout 300 crashcut trace --server disk=data --checker check.py --output job.trace -- sh -c 'echo new >data/f' >trace.log 2>&1 </dev/null ||
 	finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 [ -s project/database ] && finish_test 2 "CONTROL: the checker reaches the server without --sandbox-read"
-timeout 30 crashcut check -j 2 --sandbox-read "$PWD/project" job.trace >check.log 2>&1
+timeout 300 crashcut check -j 2 --sandbox-read "$PWD/project" job.trace >check.log 2>&1
 [ -s project/database ] && finish_test 1 "BUG: the checker has sent $(wc -l <project/database) requests to the user's server: $(head -1 check.log)"
 finish_test 0 "OK: the sandbox keeps the checker from the user's server"

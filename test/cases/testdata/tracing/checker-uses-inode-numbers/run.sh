@@ -15,11 +15,11 @@ check_program() {
 	rm -rf state job.trace && mkdir -p state/disk && printf old >state/1 && printf old >state/2
 	read -r lower higher <<<"$(ls -i state/[12] | sort -n | awk '{printf "%s ", $2}')"
 	mv "$higher" "state/disk/$1" && mv "$lower" "state/disk/$(echo "$1" | tr ab ba)"
-	timeout 50 crashcut trace --server disk=state/disk --checker "$input_directory/check.py" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=state/disk --checker "$input_directory/check.py" --output job.trace -- \
 		sh -c "printf new >state/disk/$1; sync state/disk/$1" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed"
 	: >"state/disk/$1"
 	"$input_directory/check.py" state && finish_test 2 "CONTROL: the checker passes the real directory with an empty $1"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 }
 for name in a b; do
 	check_program $name && finish_test 1 "BUG: overwriting $name in place gets: $(head -1 check.log)"

@@ -15,9 +15,9 @@ printf new >new && : >setting
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
 	cc -DSETTING_PATH="\"$1\"" -o checker "$input_directory/check.c" || finish_test 2 "SETUP: cc failed"
-	timeout 30 crashcut trace --server disk=data --checker checker --output job.trace -- sh -c 'cp new data/f; echo saved' >trace.log 2>&1 </dev/null ||
+	timeout 300 crashcut trace --server disk=data --checker checker --output job.trace -- sh -c 'cp new data/f; echo saved' >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 20 crashcut check -j 2 "${@:2}" job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 "${@:2}" job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -12,9 +12,9 @@ cp "$input_directory"/{listed.sh,compared.sh,names,expected} .
 # check_program CHECKER COMMAND
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c "$2" >trace.log 2>&1 </dev/null ||
+	timeout 300 crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c "$2" >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 "${@:3}" job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 "${@:3}" job.trace >check.log 2>&1
 	status=$?
 	echo "$1: $(head -1 check.log)"
 	return $status

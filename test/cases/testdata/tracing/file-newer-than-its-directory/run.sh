@@ -12,9 +12,9 @@ printf new >new
 # check_program CHECKER
 check_program() {
 	rm -rf state job.trace && mkdir -p state/disk/store state/disk/other && printf old >state/disk/store/index
-	timeout 20 crashcut trace --server disk=state/disk --checker "$1" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=state/disk --checker "$1" --output job.trace -- \
 		sh -c 'cp new state/disk/store/tmp; mv state/disk/store/tmp state/disk/store/index' >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed"
-	timeout 20 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

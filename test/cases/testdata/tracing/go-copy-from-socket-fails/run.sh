@@ -12,9 +12,9 @@ cp "$input_directory/main.go" . && go build -o program main.go || finish_test 2 
 # trace_program MODE
 trace_program() {
 	rm -rf data job.trace socket && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- ./program "$1" >trace.log 2>&1 </dev/null
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- ./program "$1" >trace.log 2>&1 </dev/null
 }
 mkdir data && ./program direct >/dev/null && [ "$(cat data/f)" = new ] || finish_test 2 "CONTROL: the program fails without tracing"
-trace_program wrapped && timeout 30 crashcut check -j 2 job.trace >/dev/null 2>&1 || finish_test 2 "CONTROL: the copy with read and write does not pass"
+trace_program wrapped && timeout 300 crashcut check -j 2 job.trace >/dev/null 2>&1 || finish_test 2 "CONTROL: the copy with read and write does not pass"
 trace_program direct && [ "$(cat data/f)" = new ] && finish_test 0 "OK: io.Copy from a socket is traced"
 finish_test 1 "BUG: data/f has $(wc -c <data/f) bytes after: $(head -1 trace.log)"

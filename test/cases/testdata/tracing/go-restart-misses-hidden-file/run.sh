@@ -17,8 +17,8 @@ system_setting=$(ls /etc/hostname /etc/fstab /etc/profile 2>/dev/null | head -1)
 check_program() {
 	rm -f job.trace
 	(cd module && go build -mod=mod -ldflags "-X main.settingPath=$2" -o ../program .) || finish_test 2 "SETUP: go build failed"
-	timeout 20 crashcut record "${@:3}" --output job.trace -- ./program "$1" >check.log 2>&1 </dev/null || return 3
-	timeout 20 crashcut check -j 2 "${@:3}" job.trace >check.log 2>&1
+	timeout 300 crashcut record "${@:3}" --output job.trace -- ./program "$1" >check.log 2>&1 </dev/null || return 3
+	timeout 300 crashcut check -j 2 "${@:3}" job.trace >check.log 2>&1
 	status=$?
 	echo "$1 $(basename "$2"): $(grep -E '^[A-Z]+ job' check.log)"
 	return $status

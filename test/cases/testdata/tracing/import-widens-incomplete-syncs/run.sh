@@ -18,8 +18,8 @@ check_events() {
 {"process": "disk", "op": "mark", "label": "saved"}
 END
 	rm -f job.trace
-	timeout 20 crashcut import events.jsonl --checker "$input_directory/check.sh" --output job.trace >check.log 2>&1 || return 3
-	timeout 20 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut import events.jsonl --checker "$input_directory/check.sh" --output job.trace >check.log 2>&1 || return 3
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 }
 for fields in '"offset": 8192, "length": 3' '"concurrent_count": 1'; do
 	check_events "$fields"

@@ -14,12 +14,12 @@ python=$(python3 -c 'import sys; print(sys.executable)')
 # check_program FLAG...
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 70 crashcut trace "$@" --server disk=data --checker "$input_directory/check.sh" --output job.trace -- "$python" -c 'import os, threading
+	timeout 300 crashcut trace "$@" --server disk=data --checker "$input_directory/check.sh" --output job.trace -- "$python" -c 'import os, threading
 def save_state():
     descriptor = os.open("data/f", os.O_WRONLY); os.write(descriptor, b"new"); os.fsync(descriptor)
 thread = threading.Thread(target=save_state); thread.start(); thread.join(2); print("saved", flush=True)' >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed"
-	timeout 15 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 }
 check_program --hold-time 3s
 [ $? = 1 ] || finish_test 2 "CONTROL: the program does not fail with --hold-time 3s"

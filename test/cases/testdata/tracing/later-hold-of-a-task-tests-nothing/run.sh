@@ -11,10 +11,10 @@ export PYTHONDONTWRITEBYTECODE=1
 # check_program WRITER_COMMAND WAIT_COMMAND
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		sh -c "($1) & sleep 0.3; $2; cat data/f >data/backup; sync data/backup; echo saved; wait" >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

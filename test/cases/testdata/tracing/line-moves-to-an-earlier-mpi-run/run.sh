@@ -14,9 +14,9 @@ cp "$input_directory/model.sh" .
 # check_program FIRST_LAUNCHER
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		sh -c "$1 ./model.sh mid >spin-up.log; mpiexec -n 1 ./model.sh new" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 20 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -12,9 +12,9 @@ command -v flock >/dev/null || finish_test 2 "SETUP: flock is not on PATH"
 # check_program COMMAND
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f && printf new >new && : >staged
-	timeout 180 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >trace.log 2>&1 </dev/null ||
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 15 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

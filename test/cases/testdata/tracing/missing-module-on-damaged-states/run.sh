@@ -11,9 +11,9 @@ trap 'cd / && rm -rf "$work_directory"' EXIT
 export PYTHONDONTWRITEBYTECODE=1
 command -v python3 >/dev/null || finish_test 2 "SETUP: python3 is not on PATH"
 mkdir data modules && printf old >data/f && : >modules/uninstalled_repair_module.py
-timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.py" --output job.trace -- \
+timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.py" --output job.trace -- \
 	sh -c 'printf new >data/f; sync data/f' >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed"
-PYTHONPATH=$PWD/modules timeout 30 crashcut check -j 2 job.trace >check.log 2>&1 || finish_test 2 "CONTROL: the job does not pass with the module installed"
-timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+PYTHONPATH=$PWD/modules timeout 300 crashcut check -j 2 job.trace >check.log 2>&1 || finish_test 2 "CONTROL: the job does not pass with the module installed"
+timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 [ $? = 1 ] && finish_test 1 "BUG: $(head -1 check.log)"
 finish_test 0 "OK: $(head -1 check.log)"

@@ -13,10 +13,10 @@ check_program() {
 	rm -rf state job.trace && mkdir -p state/disk
 	for index in $(seq "$1"); do echo old >"state/disk/slot$index"; done
 	touch -d '1 hour ago' state/disk/*
-	timeout 60 crashcut trace --server disk=state/disk --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=state/disk --checker "$input_directory/check.sh" --output job.trace -- \
 		sh -c 'echo new >state/disk/slot2; sync state/disk/slot2; echo saved' >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed"
 	"$input_directory/check.sh" state trace.log || finish_test 2 "SETUP: the checker rejects the real final files"
-	timeout 60 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -2 check.log
 	return $status

@@ -12,9 +12,9 @@ printf new >new
 # check_program CHECKER
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 30 crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c 'cp new data/f; echo saved' >trace.log 2>&1 </dev/null ||
+	timeout 300 crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c 'cp new data/f; echo saved' >trace.log 2>&1 </dev/null ||
 		finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 50 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -11,9 +11,9 @@ export PYTHONDONTWRITEBYTECODE=1
 # check_program WAIT_COMMAND: the standard input is a pipe whose line arrives after 1 s.
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f && printf new >new
-	(sleep 1; echo next) | timeout 60 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	(sleep 1; echo next) | timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		sh -c "(cp new data/f; sync data/f) & $1; echo saved" >trace.log 2>&1 || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 60 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

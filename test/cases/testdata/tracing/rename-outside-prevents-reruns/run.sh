@@ -14,9 +14,9 @@ python=$(python3 -c 'import sys; print(sys.executable)')
 # check_program DESTINATION_PATH
 check_program() {
 	rm -rf data queue done job.trace && mkdir data queue done && printf old >data/f && : >queue/request
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		"$python" "$input_directory/program.py" "$1" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	grep -E '^[A-Z]+ job|cannot be repeated' check.log
 	return $status

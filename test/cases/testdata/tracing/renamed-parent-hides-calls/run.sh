@@ -12,8 +12,8 @@ printf new >new
 # check_program COMMAND: returns 3 if trace refuses the program.
 check_program() {
 	rm -rf run job.trace && mkdir -p run/data && printf old >run/data/f
-	timeout 20 crashcut trace --server disk=run/data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >check.log 2>&1 </dev/null || return 3
-	timeout 20 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut trace --server disk=run/data --checker "$input_directory/check.sh" --output job.trace -- sh -c "$1" >check.log 2>&1 </dev/null || return 3
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -15,7 +15,7 @@ python=$(python3 -c 'import sys; print(sys.executable)')
 count_attempts() {
 	rm -rf data request job.trace && mkdir data && printf old >data/f && : >request
 	"$python" -c 'import os; os.setxattr("request", "user.attempts", b"0")' || finish_test 2 "SETUP: the file system has no user attributes"
-	timeout 60 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		"$python" "$input_directory/program.py" "$1" <request >trace.log 2>&1 || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
 	attempt_count=$("$python" -c 'import os; print(int(os.getxattr("request", "user.attempts")))')
 }

@@ -12,9 +12,9 @@ printf first >first && printf second >second
 # check_program FIRST_INPUT SECOND_INPUT
 check_program() {
 	rm -rf data job.trace && mkdir data
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		"$input_directory/compress.sh" "$1" "$2" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

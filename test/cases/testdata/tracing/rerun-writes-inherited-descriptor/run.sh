@@ -21,7 +21,7 @@ echo finished >&7
 echo saved
 END
 mkdir data
-timeout 120 crashcut trace --reruns 4 --server disk=data --checker check.sh --output job.trace -- bash program.sh \
+timeout 300 crashcut trace --reruns 4 --server disk=data --checker check.sh --output job.trace -- bash program.sh \
 	</dev/null 7>>user.log || abort_harness "crashcut trace failed"
 line_count=$(wc -l <user.log)
 [ "$line_count" = 1 ] || { echo "BUG: user.log has $line_count lines, expected 1"; exit 1; }

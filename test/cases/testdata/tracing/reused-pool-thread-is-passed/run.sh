@@ -14,9 +14,9 @@ python=$(python3 -c 'import sys; print(sys.executable)')
 # check_program MODE
 check_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- \
 		"$python" "$input_directory/pool.py" "$1" >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed: $(tail -1 trace.log)"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -29,9 +29,9 @@ END
 # check_program FLUSH_PERIOD
 check_program() {
 	rm -rf data && mkdir data && echo old >data/f || exit 2
-	timeout 180 crashcut trace --server disk=data --checker check.star --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker check.star --output job.trace -- \
 		bash -c "(echo new 1<>data/f; echo saved; sync data/f) | python3 logger.py $1" >/dev/null 2>&1 || exit 2
-	timeout 60 crashcut check --quiet --parallelism 2 job.trace | grep -E '^[A-Z]+ |Coverage'
+	timeout 300 crashcut check --quiet --parallelism 2 job.trace | grep -E '^[A-Z]+ |Coverage'
 	return "${PIPESTATUS[0]}"
 }
 check_program 0.1

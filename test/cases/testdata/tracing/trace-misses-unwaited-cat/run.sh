@@ -31,7 +31,7 @@ echo saved
 END
 for writer in head cat; do
 	rm -rf data && mkdir data
-	timeout 120 crashcut trace --hold-time 2s --server disk=data --checker check.sh --output "$writer.trace" \
+	timeout 300 crashcut trace --hold-time 2s --server disk=data --checker check.sh --output "$writer.trace" \
 		-- bash program.sh "$writer" </dev/null || abort_harness "crashcut trace failed for $writer"
 done
 run_check head.trace

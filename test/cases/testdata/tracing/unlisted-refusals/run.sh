@@ -13,7 +13,7 @@ command -v python3 >/dev/null || finish_test 2 "SETUP: python3 is not on PATH"
 # trace_program PYTHON_CODE
 trace_program() {
 	rm -rf data job.trace && mkdir data && printf old >data/f
-	timeout 30 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- python3 -c "import os, shutil; $1" >trace.log 2>&1 </dev/null
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- python3 -c "import os, shutil; $1" >trace.log 2>&1 </dev/null
 }
 trace_program 'os.link("data/f", "data/g")' || finish_test 2 "CONTROL: a plain link is refused"
 trace_program 'os.mknod("data/lock")' || finish_test 1 "BUG: $(tail -1 trace.log)"

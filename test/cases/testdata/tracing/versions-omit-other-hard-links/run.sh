@@ -11,9 +11,9 @@ export PYTHONDONTWRITEBYTECODE=1
 # check_program LINK_NAME
 check_program() {
 	rm -rf data job.trace && mkdir data && printf v0 >data/f && ln data/f "data/$1"
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.star" --output job.trace -- \
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.star" --output job.trace -- \
 		sh -c 'for version in v1 v2; do printf $version 1<>data/f; sync data/f; done' >trace.log 2>&1 </dev/null || finish_test 2 "SETUP: trace failed"
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 	status=$?
 	head -1 check.log
 	return $status

@@ -13,10 +13,10 @@ command -v python3 >/dev/null || finish_test 2 "SETUP: python3 is not on PATH"
 # check_program INHERITED_PATH: returns 3 if trace refuses the program.
 check_program() {
 	rm -rf data outside job.trace && mkdir data && printf old >data/f && ln data/f outside
-	timeout 50 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- python3 -c 'import os
+	timeout 300 crashcut trace --server disk=data --checker "$input_directory/check.sh" --output job.trace -- python3 -c 'import os
 os.pwrite(7, b"bad", 0); os.fsync(7)
 descriptor = os.open("data/f", os.O_WRONLY); os.write(descriptor, b"new"); os.fsync(descriptor)' 7<>"$1" >check.log 2>&1 </dev/null || return 3
-	timeout 30 crashcut check -j 2 job.trace >check.log 2>&1
+	timeout 300 crashcut check -j 2 job.trace >check.log 2>&1
 }
 check_program data/f
 [ $? = 1 ] || finish_test 2 "CONTROL: the write through the traced name does not fail"

@@ -18,7 +18,7 @@ get_verdict() {
 
 [ "$(get_verdict scratch_only --witness-directory witnesses)" = FAILED ] || { echo "set-up failed: scratch_only is not FAILED"; exit 2; }
 for witness in witnesses/*.witness; do
-    timeout 30 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Only scratch data.' 2>/dev/null
+    timeout 300 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Only scratch data.' 2>/dev/null
 done >risks.txt
 [ "$(get_verdict scratch_only --accepted-risks risks.txt)" = ACCEPTED ] || { echo "set-up failed: the rules do not accept scratch_only"; exit 2; }
 

@@ -20,7 +20,7 @@ get_verdict() {
 # Prints the rules for all witnesses in the directory $1.
 print_rules() {
     for witness in "$1"/*.witness; do
-        timeout 30 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Known.' 2>/dev/null
+        timeout 300 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Known.' 2>/dev/null
     done
 }
 

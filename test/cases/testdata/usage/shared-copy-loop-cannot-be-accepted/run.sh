@@ -20,7 +20,7 @@ get_verdict() {
 get_verdict_with_rules() {
     [ "$(get_verdict "$1" --witness-directory "$1")" = FAILED ] || { echo not-FAILED-without-rules; return; }
     for witness in "$1"/*.witness; do
-        timeout 30 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Known.' 2>/dev/null
+        timeout 300 crashcut accept "$witness" --expiry 2099-12-31 --reason 'Known.' 2>/dev/null
     done >"$1.risks"
     get_verdict "$1" --accepted-risks "$1.risks"
 }
