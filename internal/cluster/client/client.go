@@ -187,9 +187,11 @@ func callMethod[Request, Response any](
 			return response, err
 		}
 		// A long poll that a responsive leader has held ends the previous outage, unless that leader calls itself unavailable.
+		// heldDuration excludes the silence before the failure, because a silent connection fails only after a timeout.
 		c.mutex.Lock()
-		wasHeld := current.respondedAt.Sub(startedAt) > leaderResponseTimeout && time.Since(startedAt) <= wait
+		heldDuration := current.respondedAt.Sub(startedAt)
 		c.mutex.Unlock()
+		wasHeld := heldDuration > leaderResponseTimeout && heldDuration <= wait
 		if wasHeld && !api.HasCode(err, api.Unavailable) {
 			attemptCount = 1
 		}
