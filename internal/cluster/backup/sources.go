@@ -24,15 +24,10 @@ type sourceSet struct {
 	clusterID     string
 }
 
-// slotOccupant identifies one machine of a cluster. A replacement has the slot of its predecessor, and may have its address.
+// slotOccupant identifies the last process that wrote a ledger. Two disks of one member differ only in Incarnation and Nonce.
 type slotOccupant struct {
-	slot       int
-	generation uint64
-	address    string
-}
-
-func newSlotOccupant(slot int, member replication.Member) slotOccupant {
-	return slotOccupant{slot, member.Generation, member.Address}
+	slot   int
+	member replication.Member
 }
 
 func readSources(config RestoreConfig) (*sourceSet, error) {
@@ -77,7 +72,7 @@ func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) err
 		return nil
 	}
 	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied && state.Slot < len(state.Members) { // A backup has no members.
-		s.intactMembers[newSlotOccupant(state.Slot, state.Members[state.Slot])] = true
+		s.intactMembers[slotOccupant{state.Slot, state.Members[state.Slot]}] = true
 	}
 	return nil
 }
@@ -97,7 +92,8 @@ func (s *sourceSet) selectLedger(ledgerSource string) (LedgerCopy, error) {
 }
 
 // hasMajority reports whether the intact ledgers include one with each committed entry. Only the latest known
-// occupant of each slot counts, because a replaced one is in none of the later quorums.
+// occupant of each slot counts, because a replaced machine or disk is in none of the later quorums. If ledgerErrors
+// can be those of a majority, then an intact ledger may be an outdated copy of a damaged one.
 func (s *sourceSet) hasMajority() bool {
 	occupants := map[int]replication.Member{}
 	for _, source := range s.ledgers {
@@ -109,11 +105,11 @@ func (s *sourceSet) hasMajority() bool {
 	}
 	intactCount := 0
 	for slot, member := range occupants {
-		if s.intactMembers[newSlotOccupant(slot, member)] {
+		if s.intactMembers[slotOccupant{slot, member}] {
 			intactCount++
 		}
 	}
-	return intactCount > len(occupants)/2
+	return intactCount > len(occupants)/2 && len(s.ledgerErrors) <= len(occupants)/2
 }
 
 func (s *sourceSet) countOmittedJobs(selected LedgerCopy) int {

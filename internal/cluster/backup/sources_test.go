@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -48,6 +49,42 @@ func TestOnlyCurrentMembersCountTowardAMajority(t *testing.T) {
 	} {
 		sources := testutil.RequireValue(readSources(RestoreConfig{SourceDirectories: test.directories}))(t)
 		if actual := sources.hasMajority(); actual != test.expected || len(sources.ledgerErrors) > 0 {
+			t.Errorf("%s: hasMajority is %t, expected %t; errors: %v", name, actual, test.expected, sources.ledgerErrors)
+		}
+	}
+}
+
+func TestFormerDisksAndCopiesDoNotCountTowardAMajority(t *testing.T) {
+	createMembers := func(incarnation, nonce uint64) []replication.Member {
+		members := replication.NewFounders([]string{"a:1", "b:1", "c:1"})
+		members[0].Incarnation, members[0].Nonce = incarnation, nonce
+		return members
+	}
+	createDamagedDirectory := func() string {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, LedgerDirectoryName), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return directory
+	}
+	former := writeSourceDirectory(t, 0, createMembers(1, 9), replication.Established)
+	otherStart := writeSourceDirectory(t, 0, createMembers(2, 4), replication.Established)
+	current := writeSourceDirectory(t, 0, createMembers(2, 5), replication.Established)
+	second := writeSourceDirectory(t, 1, createMembers(2, 5), replication.Established)
+	outdated := writeSourceDirectory(t, 2, createMembers(1, 9), replication.Established)
+	for name, test := range map[string]struct {
+		directories []string
+		expected    bool
+	}{
+		"lower incarnation":           {[]string{former, second, createDamagedDirectory()}, false},
+		"lower nonce":                 {[]string{otherStart, second}, false},
+		"current and former disk":     {[]string{current, former, second}, true},
+		"incarnation unknown to peer": {[]string{current, outdated}, true},
+		"one damaged ledger":          {[]string{current, second, createDamagedDirectory()}, true},
+		"copy of a damaged ledger":    {[]string{current, second, createDamagedDirectory(), createDamagedDirectory()}, false},
+	} {
+		sources := testutil.RequireValue(readSources(RestoreConfig{SourceDirectories: test.directories}))(t)
+		if actual := sources.hasMajority(); actual != test.expected {
 			t.Errorf("%s: hasMajority is %t, expected %t; errors: %v", name, actual, test.expected, sources.ledgerErrors)
 		}
 	}

@@ -1,0 +1,1 @@
+../harness/loopback_cluster.py
