@@ -39,6 +39,8 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 		err := s.reserveBoot()
 		reply.BootStatus, reply.KnownProgress = s.getStatus(), s.listKnownProgress()
 		return err
+	case envelope.Command == noteWritersCommand:
+		s.noteConflicts(envelope.Writers...)
 	case envelope.Command == flushCommand && isCurrent:
 		return s.flushChunks()
 	case envelope.Command == flushCommand:

@@ -87,11 +87,13 @@ func (r bootRecord) encodeJSON() string {
 	return string(text)
 }
 
+// storeRecord counts a failed sync in failedSyncCount.
 func (s *restartableServer) storeRecord(record bootRecord) error {
 	if err := s.disk.SetAttribute(formatPath, bootAttribute, record.encodeJSON()); err != nil {
 		return err
 	}
 	if err := s.disk.Fsync(formatPath); err != nil {
+		s.failedSyncCount++
 		return err
 	}
 	s.record = record

@@ -89,7 +89,7 @@ func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 	if in.Operation == opWriteIntent || in.Operation == opRemoveDirectory || in.Operation == opBeginTruncate {
 		n.mustComplete, n.trimBoots = n.mustComplete || decodeMessage[response](reply.message).Errno == 0, reply.Boots
 	}
-	if in.Operation == opBeginTruncate {
+	if in.Operation == opBeginTruncate || isRename(in) {
 		n.writers = reply.Writers
 	}
 	if access := reply.Access; access != nil && !n.isPeer {

@@ -44,8 +44,9 @@ func (s *restartableServer) learnGenerations(generations generationVector) error
 		s.record = record
 		return nil
 	}
+	failedSyncCount := s.failedSyncCount
 	err := s.storeRecord(record)
-	if err != nil && !s.isMetadataServer() {
+	if s.failedSyncCount != failedSyncCount && !s.isMetadataServer() {
 		s.discardBoot()
 	}
 	return err

@@ -41,6 +41,8 @@ const (
 	updateBackupCommand
 	announceBootsCommand
 	activateCommand
+	// noteWritersCommand makes the writes that requestEnvelope.Writers have already sent to a storage server late.
+	noteWritersCommand
 )
 
 type requestEnvelope struct {
@@ -63,7 +65,7 @@ type requestEnvelope struct {
 	Boot uint64
 	// LastReply is the last responseEnvelope.Stamp that the client has from the server.
 	LastReply stamp
-	// Writers are the responseEnvelope.Writers of the write or truncate that this request to a storage server belongs to.
+	// Writers are the responseEnvelope.Writers of the write, truncate or rename that this request to a storage server belongs to.
 	Writers []string
 	// Acknowledged is the last change of the server that this client has stored in its backup.
 	Acknowledged stamp
@@ -110,7 +112,7 @@ type responseEnvelope struct {
 	IsAborted bool
 	// Holders have locks on an object of a request that has returned EAGAIN.
 	Holders []callAttempt
-	// Writers are the clients whose unfinished writes overlap an announced write, or the file of a truncate.
+	// Writers are the clients whose unfinished writes overlap an announced write, the file of a truncate, or a renamed entry.
 	Writers []string
 	// Boots is what a metadata server knows of the storage servers, in the reply to a handshake and at the start of a truncate.
 	Boots *bootVerifiers

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/wire"
 )
 
 // The request of a dead client can arrive after another job has stored and synced something in its place. So each request
@@ -55,12 +56,42 @@ func getFenceKey(name []byte) string { return "fence " + string(name) }
 // directoryRenameKey conflicts with each request whose client has resolved a path, because a server does not know the ancestors.
 const directoryRenameKey = "directory rename"
 
-// noteDirectoryRename follows the successful request in.
-func (s *restartableServer) noteDirectoryRename(in *request, out *response) {
-	if in.Operation == opRename && out.Entry.Kind == disk.Directory || in.Operation == opCommitMove && in.Entry.Kind == disk.Directory {
+func getFileRenameKey(file ID) string { return "rename " + file.String() }
+
+func isRename(in *request) bool { return in.Operation == opRename || in.Operation == opCommitMove }
+
+// getRenamedEntry returns the entry to which in has given a new name, or the zero Entry.
+func getRenamedEntry(in *request, out *response) Entry {
+	switch {
+	case out.Errno != 0 || !isRename(in):
+		return Entry{}
+	case in.Operation == opRename:
+		return out.Entry
+	default:
+		return in.Entry
+	}
+}
+
+// noteRename takes the result of getRenamedEntry.
+func (s *restartableServer) noteRename(entry Entry) {
+	if entry.Kind == disk.File {
+		s.noteConflicts(getFileRenameKey(entry.ID))
+	}
+	if entry.Kind == disk.Directory {
 		s.directoryRenameCount.setValue(noGroup, struct{}{}, s.directoryRenameCount.groups[noGroup][struct{}{}]+1)
 		s.noteConflicts(directoryRenameKey)
 	}
+}
+
+// sendRenameConflicts follows a rename. It sends the clients with unfinished writes to the storage servers, which know no names.
+func (c *Client) sendRenameConflicts() error {
+	network, _ := c.network.(*clientNetwork)
+	if network == nil || len(network.writers) == 0 {
+		return nil
+	}
+	envelopes := addressEnvelopes(ServerCount, requestEnvelope{Command: noteWritersCommand, Writers: network.writers})
+	_, err := network.sendEnvelopes(envelopes[MetadataServerCount:])
+	return err
 }
 
 // noteRemoteConflicts precedes the update of the backup with batch. The inode of an entry, or an ancestor of its directory,
@@ -72,7 +103,11 @@ func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
 			s.noteConflicts(getInodePath(key.Group))
 		} else if key, isImage := s.images.decodeKey(change); isImage && strings.HasPrefix(key.Key, inodesPath) {
 			s.noteConflicts(key.Key)
-		} else if _, isRename := s.directoryRenameCount.decodeKey(change); isRename {
+		} else if image := new(pathImage); isImage && wire.Decode(change.Value, image) == nil {
+			if entry, _ := ParseEntry(image.Attributes[entryAttribute]); entry.Kind == disk.File && entry.ID.GetServer() == s.index {
+				s.noteConflicts(getFileRenameKey(entry.ID))
+			}
+		} else if _, isRenameCount := s.directoryRenameCount.decodeKey(change); isRenameCount {
 			s.noteConflicts(directoryRenameKey)
 		}
 	}
@@ -86,7 +121,9 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 	case opRemoveEntry, opRename:
 		return !in.HoldsLocks && s.hasConflict(envelope, append(s.listAffectedPaths(in), directoryRenameKey)...)
 	case opBeginTruncate:
-		return !in.HoldsLocks && s.hasConflict(envelope, s.listAffectedPaths(in)...)
+		return !in.HoldsLocks && s.hasConflict(envelope, getInodePath(in.ID), getFileRenameKey(in.ID), directoryRenameKey)
+	case opExtendSize:
+		return s.hasConflict(envelope, getFileRenameKey(in.ID), directoryRenameKey)
 	default:
 		return false
 	}
@@ -108,6 +145,28 @@ func (s *restartableServer) listWriters(file ID, start, end int64, ownID string)
 	for key := range s.leases.groups[file] {
 		if key.ClientID != ownID && key.Start < end && start < key.End {
 			clientIDs = append(clientIDs, key.ClientID)
+		}
+	}
+	slices.Sort(clientIDs)
+	return slices.Compact(clientIDs)
+}
+
+// listEntryWriters returns the clients with an unfinished write to a file entry, or to any file if entry is a directory.
+func (s *restartableServer) listEntryWriters(entry Entry) (clientIDs []string) {
+	if entry.Kind == disk.Absent {
+		return nil
+	}
+	if entry.Kind == disk.File && entry.ID.GetServer() == s.index {
+		return s.listWriters(entry.ID, 0, MaximumFileSize, "")
+	}
+	for _, rows := range []*rowStore{&s.log.rowStore, s.backup} {
+		for encoded := range rows.values {
+			if encoded[0] != s.leases.index {
+				continue
+			}
+			if key, isLease := s.leases.decodeKey(row{Key: []byte(encoded)}); isLease && (entry.Kind == disk.Directory || key.Group == entry.ID) {
+				clientIDs = append(clientIDs, key.Key.ClientID)
+			}
 		}
 	}
 	slices.Sort(clientIDs)

@@ -212,3 +212,42 @@ func TestLateRemovalSeesChangesOnBothServers(t *testing.T) {
 		}
 	}
 }
+
+// The directories are on the servers that TestLateRemovalSeesChangesOnBothServers describes.
+func TestLateWriteOrTruncateLeavesRenamedFileUnchanged(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	for _, directories := range [][2]string{{"/a", "/a"}, {"/a", "/b"}, {"/b", "/a"}, {"/b", "/b"}} {
+		origin, directory := directories[0], directories[1]
+		name := directory + "/file"
+		for _, paths := range [][2]string{{name, directory + "/final"}, {name, "/final"}, {name, "/c/final"}, {directory, "/final"}, {directory, "/c/final"}} {
+			for callName, call := range map[string]clientCall{
+				"truncate": newTruncateCall(name, 0), "overwrite": newWriteCall(name, 7, 10), "append": newWriteCall(name, 50, threeUnits),
+			} {
+				for killIndex, remainingCount := 0, -1; remainingCount < 0; killIndex++ {
+					cluster := startFaultyCluster(t, stripefs.DefaultModel)
+					later, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+					runCalls(t, later, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/c"),
+						newCreateCall(origin+"/new"), newSyncedWriteCall(origin+"/new", 0, 50), newRenameCall(origin+"/new", name))
+					var delayed []wire.Request
+					remainingCount = killIndex
+					_ = call(cluster.newInterceptedClient(func(requests []wire.Request) error {
+						if remainingCount--; remainingCount == -1 {
+							delayed = cloneRequests(requests)
+						}
+						if remainingCount < 0 {
+							return errKilled
+						}
+						return nil
+					}))
+					runCalls(t, later, newRenameCall(paths[0], paths[1]))
+					expected := describeTree(t, later, "/")
+					testutil.RequireValue(cluster.Exchange(delayed))(t)
+					if actual := describeTree(t, later, "/"); actual != expected {
+						t.Errorf("%s in %v, rename %v, kill %d: the tree is %q, expected %q", callName, directories, paths, killIndex, actual, expected)
+					}
+				}
+			}
+		}
+	}
+}

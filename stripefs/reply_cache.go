@@ -51,6 +51,8 @@ func (s *restartableServer) executeOnce(envelope *requestEnvelope, reply *respon
 	}
 	if in.Operation == opBeginTruncate {
 		reply.Writers = s.listWriters(in.ID, 0, MaximumFileSize, id.ClientID)
+	} else if isRename(in) && reply.Status == executedStatus {
+		reply.Writers = s.listEntryWriters(getRenamedEntry(in, decodeMessage[response](reply.message)))
 	}
 	if len(s.lockHolders.groups) > 0 && decodeMessage[response](reply.message).getError() == syscall.EAGAIN { //nolint:errorlint // It is unwrapped.
 		for _, holder := range sortValuesByKey(s.lockHolders.groups[noGroup]) {
@@ -91,7 +93,7 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	}
 	if out.Errno == 0 {
 		s.updateLocks(envelope.Attempt, in, out)
-		s.noteDirectoryRename(in, out)
+		s.noteRename(getRenamedEntry(in, out))
 		s.noteConflicts(append(listChangedPaths(in), envelope.Writers...)...)
 	}
 	return nil

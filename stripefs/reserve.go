@@ -33,6 +33,25 @@ func (s *restartableServer) allocateReserve() {
 	}
 }
 
+var errReleaseNotSynced = errors.New("syncfs has failed after the unlink of " + reservePath)
+
+// runWithReserve is RunWithReserves for a server that continues to run. An active one allocates its reserve again.
+func (s *restartableServer) runWithReserve(run func() error) error {
+	wasFull := false
+	err := RunWithReserves(func() error {
+		err := run()
+		wasFull = wasFull || errors.Is(err, syscall.ENOSPC)
+		return err
+	}, s.disk)
+	if errors.Is(err, errReleaseNotSynced) && !s.isMetadataServer() {
+		s.discardBoot()
+	}
+	if wasFull && s.isActive {
+		s.allocateReserve()
+	}
+	return err
+}
+
 // RunWithReserves calls run, which must be idempotent. After ENOSPC it releases the reserves of disks, and calls it again.
 func RunWithReserves(run func() error, disks ...disk.Disk) error {
 	err, hasReleased := run(), false
@@ -43,7 +62,7 @@ func RunWithReserves(run func() error, disks ...disk.Disk) error {
 		// Some file systems free the space only with their next commit.
 		if _, canAllocate := local.(disk.Allocator); canAllocate && local.Unlink(reservePath) == nil {
 			if syncErr := local.Syncfs(); syncErr != nil {
-				return errors.Join(err, syncErr)
+				return errors.Join(err, errReleaseNotSynced, syncErr)
 			}
 			hasReleased = true
 		}

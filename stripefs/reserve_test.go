@@ -1,0 +1,98 @@
+package stripefs_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// fillableDisk fails each SetAttribute with ENOSPC while isFull. The unlink of the reserve frees space.
+type fillableDisk struct {
+	disk.Disk
+	isFull bool
+	// syncError is the result of the next sync.
+	syncError error
+}
+
+func (d *fillableDisk) Allocate(string, int64) error { return nil }
+
+func (d *fillableDisk) SetAttribute(path, name, value string) error {
+	if d.isFull {
+		return syscall.ENOSPC
+	}
+	return d.Disk.SetAttribute(path, name, value)
+}
+
+func (d *fillableDisk) Unlink(path string) error {
+	err := d.Disk.Unlink(path)
+	d.isFull = d.isFull && (err != nil || path != "/reserve")
+	return err
+}
+
+func (d *fillableDisk) Fsync(string) error { return d.Syncfs() }
+
+func (d *fillableDisk) Syncfs() (err error) {
+	if err, d.syncError = d.syncError, nil; err != nil {
+		return err
+	}
+	return d.Disk.Syncfs()
+}
+
+// startFillableCluster returns a cluster with an unsynced write to /file on each storage server.
+func startFillableCluster(t *testing.T) (cluster *faultyCluster, disks []*fillableDisk, file stripefs.Entry) {
+	cluster = startInactiveCluster(t, stripefs.DefaultModel)
+	for server, inner := range cluster.disks {
+		local := &fillableDisk{Disk: inner}
+		handler, stop, err := stripefs.StartProcess(server, local, &cluster.LocalCluster, cluster.model, "CLUSTER")
+		requireNoError(t, err)
+		cluster.handlers[server], cluster.stops[server], disks = handler, stop, append(disks, local)
+	}
+	client := stripefs.NewClient(cluster)
+	runCalls(t, client, newCreateCall("/file"), newWriteCall("/file", 0, 1<<20))
+	return cluster, disks, testutil.RequireValue(client.LookupPath("/file"))(t)
+}
+
+func TestMetadataRestartKeepsWritesOfFullServers(t *testing.T) {
+	t.Parallel()
+	cluster, disks, file := startFillableCluster(t)
+	for _, local := range disks[stripefs.MetadataServerCount:] {
+		local.isFull = true
+	}
+	cluster.restartCleanly(0)
+	requireNoError(t, stripefs.NewClient(cluster).Sync(file))
+}
+
+func TestMetadataRestartKeepsReservesOfFullServers(t *testing.T) {
+	t.Parallel()
+	cluster, disks, _ := startFillableCluster(t)
+	for _, local := range disks {
+		local.isFull = true
+	}
+	disks[0].isFull = false
+	cluster.restartCleanly(0)
+	describeTree(t, stripefs.NewClient(cluster), "/")
+	for server, local := range disks {
+		if kind := testutil.RequireValue(local.GetKind("/reserve"))(t); local.isFull || kind != disk.File {
+			t.Errorf("server %d: isFull is %v and /reserve has kind %v, expected false and a file", server, local.isFull, kind)
+		}
+	}
+}
+
+func TestFailedSyncDuringMetadataRestartReportsLostWrites(t *testing.T) {
+	t.Parallel()
+	for _, isFull := range []bool{false, true} {
+		cluster, disks, file := startFillableCluster(t)
+		for _, local := range disks[stripefs.MetadataServerCount:] {
+			local.isFull, local.syncError = isFull, syscall.EIO
+		}
+		cluster.restartCleanly(0)
+		_, _ = stripefs.NewClient(cluster).LookupPath("/file") // Its activation runs the syncs that fail.
+		if err := stripefs.NewClient(cluster).Sync(file); !errors.Is(err, syscall.EIO) {
+			t.Errorf("isFull=%v: Sync returned %v, expected EIO", isFull, err)
+		}
+	}
+}

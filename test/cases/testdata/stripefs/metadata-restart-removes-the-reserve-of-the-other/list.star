@@ -1,0 +1,3 @@
+def run(io, rank):
+    if not io.exists("/directory/file"):
+        fail("/directory/file is missing")
