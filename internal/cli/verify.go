@@ -132,8 +132,8 @@ func listInvolvedFiles(found report.Finding, recorded *trace.Trace) []string {
 	for _, ordering := range found.Orderings {
 		for _, file := range []string{ordering.First.Path, ordering.Second.Path} {
 			for _, call := range recorded.Calls {
-				if call.NewPath != "" && call.Path == file {
-					file = call.NewPath
+				if call.NewPath != "" && strings.HasPrefix(file+"/", call.Path+"/") {
+					file = call.NewPath + file[len(call.Path):]
 				}
 			}
 			if file != "" && !slices.Contains(files, file) {

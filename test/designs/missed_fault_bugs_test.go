@@ -33,7 +33,8 @@ func TestQuickSuiteFindsMissedFaultBugs(t *testing.T) {
 	for _, bug := range missedFaultBugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			var violation error
-			if result := runCheck(t, bug, "--suite", suite.Quick, "--fail-fast")[0]; result.GetVerdict() == report.VerdictPassed {
+			result := runCheck(t, bug, "--suite", suite.Quick, "--fail-fast")[0]
+			if verdict := result.GetVerdict(); verdict == report.VerdictPassed || verdict == report.VerdictBounded {
 				violation = errors.New("the quick suite passes, expected a finding")
 			} else {
 				requireExpectedFinding(t, bug, result.Findings)
