@@ -111,6 +111,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 
 ## Speed
 
+- [Where a night's time goes](night-timeline.md)
 - [The speed of a night on one machine](night-speed.md)
 - [A night on 500 workers](cluster-night.md)
 - [The figures of the first release](first-release-figures.md)
