@@ -61,8 +61,8 @@ func (e steppedExecution) listFirstSteps(steps []int) []int {
 	return firstSteps
 }
 
-// reversal is a schedule in which a rank pauses before pauseStep until each other rank has made its changes before endStep.
-type reversal struct{ pauseStep, endStep int }
+// reversal is a schedule in which the rank at reader pauses before pauseStep until each other rank has made its changes before endStep.
+type reversal struct{ reader, pauseStep, endStep int }
 
 // listReversals returns the schedules that move an observation of rank, which is no attempt of candidate, past the nearest or
 // past all of the changes on one side that race with it. limits has, by rank, the first step that would end the loop.
@@ -74,22 +74,44 @@ func (e steppedExecution) listReversals(rank *tracedRank, candidate *timeout, li
 			continue
 		}
 		changes := slices.DeleteFunc(e.listRacingChanges(rank, candidate, index), func(change int) bool { return change >= limits[e.steps[change].Rank] })
-		read := observed.steps[0]
-		earlierCount, _ := slices.BinarySearch(changes, read)
-		var added []reversal
-		if earlierCount > 0 {
-			added = append(added, reversal{pauseStep: changes[0]}, reversal{pauseStep: changes[earlierCount-1]})
-		}
-		if earlierCount < len(changes) {
-			added = append(added, reversal{read, changes[earlierCount] + 1}, reversal{read, changes[len(changes)-1] + 1})
-		}
-		for _, current := range added {
-			if !slices.Contains(reversals, current) {
-				reversals = append(reversals, current)
+		reversals = appendReversals(reversals, rank.index, observed.steps[0], changes)
+	}
+	// The race of another rank in an earlier phase can decide what rank reads after the loop.
+	if !slices.ContainsFunc(rank.observations[candidate.end:], e.isRaceFree) {
+		return reversals
+	}
+	phase := e.steps[rank.observations[candidate.start].steps[0]].Phase
+	for _, other := range e.ranks {
+		for index, observed := range other.observations {
+			if other != rank && !observed.isPolled && len(e.listReads(observed)) > 0 && e.steps[observed.steps[0]].Phase < phase {
+				reversals = appendReversals(reversals, other.index, observed.steps[0], e.listRacingChanges(other, &timeout{start: index}, index))
 			}
 		}
 	}
 	return reversals
+}
+
+// appendReversals adds the missing reversals of the step read of reader with changes, which are in ascending order.
+func appendReversals(reversals []reversal, reader, read int, changes []int) []reversal {
+	earlierCount, _ := slices.BinarySearch(changes, read)
+	var added []reversal
+	if earlierCount > 0 {
+		added = append(added, reversal{reader, changes[0], 0}, reversal{reader, changes[earlierCount-1], 0})
+	}
+	if earlierCount < len(changes) {
+		added = append(added, reversal{reader, read, changes[earlierCount] + 1}, reversal{reader, read, changes[len(changes)-1] + 1})
+	}
+	for _, current := range added {
+		if !slices.Contains(reversals, current) {
+			reversals = append(reversals, current)
+		}
+	}
+	return reversals
+}
+
+// isRaceFree reports whether no change of another rank in the phase of observed conflicts with it.
+func (e steppedExecution) isRaceFree(observed observation) bool {
+	return !slices.ContainsFunc(e.listReads(observed), func(read int) bool { return len(e.listConflicts(read)) > 0 })
 }
 
 // needsEarlierRace reports whether rank, which has called fail after candidate, has the same timeout without an error if one
@@ -102,22 +124,34 @@ func (e steppedExecution) needsEarlierRace(rank *tracedRank, candidate *timeout,
 	for _, current := range e.listReversals(rank, candidate, limits) {
 		changeCounts := make([]int, len(e.ranks))
 		for index, step := range e.steps[:current.endStep] {
-			if index >= current.pauseStep && step.isChange && step.Rank != rank.index && index < limits[step.Rank] {
+			if index >= current.pauseStep && step.isChange && step.Rank != current.reader && index < limits[step.Rank] {
 				changeCounts[step.Rank]++
 			}
+		}
+		// After a barrier, only the reversal can give a read without a race another result.
+		followsReversal := func(observed observation) bool {
+			return e.steps[observed.steps[0]].Phase > e.steps[current.pauseStep].Phase && e.isRaceFree(observed)
 		}
 		// The first probe makes the later waits of rank time out too. If it has one, a second probe lets them succeed.
 		for _, endsPreference := range []bool{false, true} {
 			prefersRank := func(reversed *tracedRank) bool {
 				return !endsPreference || reversed.findEqualTimeout(rank, candidate) == nil
 			}
-			probed, err := runProbe(current.pauseStep, newReversalRestriction(rank.index, current.pauseStep, slices.Clone(changeCounts), prefersRank))
+			restrictForRank := newReversalRestriction(rank.index, current.pauseStep, slices.Clone(changeCounts), prefersRank)
+			restrictForReader := newReversalRestriction(current.reader, current.pauseStep, slices.Clone(changeCounts), func(*tracedRank) bool { return true })
+			probed, err := runProbe(current.pauseStep, func(r *recorder, isReady []bool) {
+				if current.reader != rank.index && r.ranks[current.reader].phase <= e.steps[current.pauseStep].Phase {
+					restrictForReader(r, isReady)
+				} else {
+					restrictForRank(r, isReady)
+				}
+			})
 			if err != nil {
 				return false, err
 			}
 			reversed := probed.ranks[rank.index]
 			repeated := reversed.findEqualTimeout(rank, candidate)
-			if repeated == nil || reversed.hasOtherResult(repeated, rank, candidate) {
+			if repeated == nil || reversed.hasOtherResult(repeated, rank, candidate, followsReversal) {
 				break
 			}
 			if reversed.hasReturned && reversed.result == nil || reversed.phase > rank.phase {
@@ -167,17 +201,38 @@ func (t *tracedRank) findEqualTimeout(original *tracedRank, candidate *timeout) 
 }
 
 // hasOtherResult reports whether t has, from the start of repeated on, a new result for an object that original has observed in
-// an attempt of candidate or after it. That result may have avoided the error.
-func (t *tracedRank) hasOtherResult(repeated *timeout, original *tracedRank, candidate *timeout) bool {
+// an attempt of candidate or after it. That result may have avoided the error, unless t has already passed the site of the error.
+// isExempt selects the observations after candidate that do not count.
+func (t *tracedRank) hasOtherResult(repeated *timeout, original *tracedRank, candidate *timeout, isExempt func(observation) bool) bool {
 	results := map[string][]uint64{}
 	for index, observed := range original.observations {
 		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
-		if (isAttempt || index >= candidate.end) && !slices.Contains(results[observed.path], observed.resultHash) {
+		if (isAttempt || index >= candidate.end && !isExempt(observed)) && !slices.Contains(results[observed.path], observed.resultHash) {
 			results[observed.path] = append(results[observed.path], observed.resultHash)
 		}
 	}
-	return slices.ContainsFunc(t.observations[repeated.start:], func(observed observation) bool {
+	end, errorSite := len(t.observations), original.getErrorSite()
+	// An enclosing loop can reach the site of the error after a later line.
+	if isLaterSite(errorSite, t.observations[repeated.end-1].site) {
+		if offset := slices.IndexFunc(t.observations[repeated.end:], func(observed observation) bool { return isLaterSite(observed.site, errorSite) }); offset >= 0 {
+			end = repeated.end + offset
+		}
+	}
+	return slices.ContainsFunc(t.observations[repeated.start:end], func(observed observation) bool {
 		expected, isKnown := results[observed.path]
 		return isKnown && !slices.Contains(expected, observed.resultHash)
 	})
+}
+
+// isLaterSite reports whether site has a higher line than other in the outermost frame in which their lines differ.
+func isLaterSite(site, other Site) bool {
+	frames, otherFrames := site.ListFrames(), other.ListFrames()
+	slices.Reverse(frames)
+	slices.Reverse(otherFrames)
+	for index := range min(len(frames), len(otherFrames)) {
+		if frame, otherFrame := frames[index], otherFrames[index]; frame.File != otherFrame.File || frame.Line != otherFrame.Line {
+			return frame.File == otherFrame.File && frame.Line > otherFrame.Line
+		}
+	}
+	return false
 }

@@ -249,6 +249,9 @@ func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, e
 	}
 	e, causes, ended := newSteppedExecution(r), make([]*timeout, len(r.ranks)), make([]*timeout, len(r.ranks))
 	for index, rank := range r.ranks {
+		if err := e.removeConvergedTimeout(rank, runProbe); err != nil {
+			return nil, err
+		}
 		if err := e.addHiddenTimeout(rank, runProbe); err != nil {
 			return nil, err
 		}

@@ -35,8 +35,35 @@ func (t *tracedRank) getErrorSite() Site {
 	return Site{}
 }
 
+// removeConvergedTimeout removes the last timeout of rank, which has an error, if its loop ends at the first repeated result
+// and not at a limit: it has more than two attempts, but only two in a probe whose results stay those of the first.
+func (e steppedExecution) removeConvergedTimeout(rank *tracedRank, runProbe probeFunction) error {
+	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit || len(rank.timeouts) == 0 {
+		return nil
+	}
+	candidate := &rank.timeouts[len(rank.timeouts)-1]
+	awaited := rank.observations[candidate.awaited[len(candidate.awaited)-1]]
+	hasKey := func(observed observation) bool { return observed.observationKey == awaited.observationKey }
+	hasOtherResult := func(observed observation) bool { return hasKey(observed) && !observed.hasSameResult(awaited) }
+	observations := rank.observations[candidate.start:candidate.end]
+	if !candidate.isInferred || countMatches(observations, hasKey) <= 2 || !slices.ContainsFunc(observations, hasOtherResult) {
+		return nil
+	}
+	pauseStep := observations[0].steps[0]
+	probed, err := runProbe(pauseStep, newReversalRestriction(rank.index, pauseStep, make([]int, len(e.ranks)), func(*tracedRank) bool { return true }))
+	if err != nil {
+		return err
+	}
+	repeatedRank := probed.ranks[rank.index]
+	repeated := repeatedRank.findEqualTimeout(rank, candidate)
+	if repeated != nil && repeated.isInferred && countMatches(repeatedRank.observations[repeated.start:repeated.end], hasKey) == 2 {
+		rank.timeouts = rank.timeouts[:len(rank.timeouts)-1]
+	}
+	return nil
+}
+
 // addHiddenTimeout adds a timeout for the last retries of rank if a probe in which their results stay those of the first has
-// a timeout after equally many of them, and then the same error.
+// a timeout after equally many of them, and then the same error. The loop must not merely sample its results.
 func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunction) error {
 	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit {
 		return nil
@@ -61,6 +88,19 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 		return observed.observationKey == rank.observations[first].observationKey
 	}
 	if repeated.getErrorSite() != rank.getErrorSite() || countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
+		return nil
+	}
+	// A loop that has equally many iterations and no error if the other ranks run first only samples its results.
+	delayed, err := runProbe(pauseStep, func(_ *recorder, isReady []bool) {
+		if slices.Contains(isReady[:rank.index], true) || slices.Contains(isReady[rank.index+1:], true) {
+			isReady[rank.index] = false
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if late := delayed.ranks[rank.index]; late.getErrorSite() != rank.getErrorSite() &&
+		countMatches(late.observations, hasKey) == countMatches(rank.observations, hasKey) {
 		return nil
 	}
 	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
