@@ -18,7 +18,7 @@ var faultBugs = []mutants.Mutant{
 	{
 		Name: "boot-record-unsynced", Description: "the boot verifier is not synced, so it repeats after a power loss",
 		Edits: []overlay.Edit{{
-			File: "stripefs/boot.go", Function: "storeRecord", Old: "if err := s.disk.Fsync(formatPath); err != nil { return err }",
+			File: "stripefs/boot.go", Function: "storeRecord", Old: "if err := s.disk.Fsync(formatPath); err != nil { s.failedSyncCount++ return err }",
 		}},
 		Workload: "faults-append-and-sync",
 		Expected: mutants.FilesystemFinding, Title: ".* if a (storage|metadata) server restarts",
