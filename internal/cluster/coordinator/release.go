@@ -11,13 +11,21 @@ import (
 
 // getRelease returns the ledger.Release of the next command.
 func (s *Server) getRelease() ledger.Release {
+	// The jobs that a migration repeats must have the engine of the workers.
+	if !s.machine.release.Load().Includes(ledger.OldestRelease) && (s.arePeersUpgraded.Load() || s.isNewCluster()) {
+		return s.config.Release
+	}
 	if release := *s.machine.release.Load(); release.Includes(ledger.OldestRelease) {
 		return release
 	}
-	if s.arePeersUpgraded.Load() { // The jobs that a migration repeats must have the engine of the workers.
-		return s.config.Release
-	}
 	return ledger.OldestRelease
+}
+
+// isNewCluster reports whether there is nothing that an earlier release could return to, so that a peer which does not
+// answer does not matter. Only a leader knows that its ledger is complete.
+func (s *Server) isNewCluster() bool {
+	return s.machine.isLeading.Load() && !s.hasSeenEarlierPeer.Load() &&
+		readLedger(s.machine, func(state *ledger.Ledger) bool { return state.Revision == 0 })
 }
 
 // migrateLedger precedes each read of jobs and each grant, so that neither sees a ledger before ledger.OldestRelease.
@@ -29,8 +37,8 @@ func (s *Server) migrateLedger(ctx context.Context) error {
 	return err
 }
 
-// raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release. A new or restored cluster
-// also begins with ledger.OldestRelease. Followers observe their peers too, so that the death of one does not prevent the raise.
+// raiseRelease ends a rolling upgrade of the coordinators, once each of them runs this release. So does a cluster that is
+// restored from the earlier release. Followers observe their peers too, so that the death of one does not prevent the raise.
 func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
 	if s.machine.release.Load().Includes(s.config.Release) {
 		return
@@ -47,6 +55,7 @@ func (s *Server) raiseRelease(ctx context.Context, _ time.Duration) {
 func (s *Server) observePeerReleases(ctx context.Context) {
 	peers, err := s.describePeers(ctx, s.getStatus().GetAddresses())
 	if slices.ContainsFunc(peers, func(d groupDescription) bool { return !d.Release.Includes(s.config.Release) }) {
+		s.hasSeenEarlierPeer.Store(true)
 		s.arePeersUpgraded.Store(false)
 	} else if err == nil {
 		s.arePeersUpgraded.Store(true)

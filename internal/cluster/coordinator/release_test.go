@@ -8,6 +8,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -50,4 +51,40 @@ func TestRollingUpgradeRaisesTheEngineLastAndKeepsRunningJobs(t *testing.T) {
 	c.waitUntil("the engine is raised", isRaised)
 	close(upgraded)
 	c.requireCompletion(jobIDs)
+}
+
+func TestNewClusterAcceptsItsFirstJobWithoutOneCoordinator(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5, nil)
+	c.waitForLeader()
+	submissions := c.newSubmissions(1, 3)
+	httpClient := c.issueCredential(credentials.Operator, "operator").NewHTTPClient(credentials.Coordinator)
+	defer httpClient.CloseIdleConnections()
+	c.nodes[4].stop()
+	for _, node := range c.nodes[:4] { // A new process has not observed the release of node 4.
+		node.stop()
+		c.startNode(node)
+		c.waitUntil("the restarted coordinator has caught up", func() bool {
+			_, err := api.ListBatches.Call(c.ctx, httpClient, node.config.Address, api.Empty{})
+			return err == nil
+		})
+	}
+	c.startWorkers(1, nil)
+	c.requireCompletion(c.submitJobs(c.operator, "night", submissions))
+}
+
+func TestEmptyLedgerKeepsTheReleaseOfAnEarlierPeer(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	// The earlier coordinator restarts until another one leads.
+	earlier := c.nodes[0]
+	earlier.config.Release = ledger.OldestRelease
+	for isLeading := true; isLeading; isLeading = c.waitForLeader() == earlier {
+		c.waitForLeader()
+		earlier.stop()
+		c.startNode(earlier)
+	}
+	c.waitUntil("the cluster has the earlier engine", func() bool {
+		return testutil.RequireValue(c.operator.ListNodes(c.ctx))(t).EngineVersion == ledger.OldestRelease.EngineVersion
+	})
 }

@@ -93,6 +93,8 @@ type Server struct {
 	hasSynchronized atomic.Bool
 	// arePeersUpgraded means that all peers have run Config.Release at once, and none has answered with an earlier one since.
 	arePeersUpgraded atomic.Bool
+	// hasSeenEarlierPeer means that a peer has answered with a release before Config.Release since the start.
+	hasSeenEarlierPeer atomic.Bool
 
 	// bodyBudgets maps the credentials.Identity of a caller to the *semaphore.Weighted of its large requests.
 	bodyBudgets sync.Map
