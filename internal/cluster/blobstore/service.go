@@ -57,6 +57,8 @@ type ServiceConfig struct {
 	GracePeriod time.Duration
 	// MaintenanceInterval is the time between rounds of repair and garbage collection.
 	MaintenanceInterval time.Duration
+	// StatusTimeout is the time after which a node is listed as unreachable, and others store its copies.
+	StatusTimeout time.Duration
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -100,6 +102,7 @@ type Service struct {
 func NewService(config ServiceConfig) (*Service, error) {
 	config.MinimumFreeBytes = cmp.Or(config.MinimumFreeBytes, DefaultMinimumFreeBytes)
 	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
+	config.StatusTimeout = cmp.Or(config.StatusTimeout, statusTimeout)
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, DefaultMaintenanceInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{config: config, client: NewClient(config.Credential), mux: http.NewServeMux(),

@@ -195,12 +195,19 @@ func TestCorruptCopyIsDetectedAndRepaired(t *testing.T) {
 
 func TestBlobsSpreadOverAllNodesAndAnEmptyDiskIsRefilled(t *testing.T) {
 	cluster := startCluster(t, 6)
+	// The counts are exact only if no node counts as unreachable, however slow the machine is.
+	wipeNode := func(node *testNode) {
+		cluster.restartNode(node, ServiceConfig{Directory: cluster.createDirectory(), StatusTimeout: time.Hour})
+	}
+	for _, node := range cluster.nodes {
+		wipeNode(node)
+	}
 	for index := range 24 {
 		cluster.liveBlobs = append(cluster.liveBlobs, cluster.uploadToAllOwners([]byte{byte(index)}))
 	}
 	for _, node := range cluster.nodes {
 		expectedCount, _ := node.store.getUsage()
-		cluster.restartNode(node, ServiceConfig{Directory: cluster.createDirectory()})
+		wipeNode(node)
 		cluster.runMaintenance()
 		if count, _ := node.store.getUsage(); count != expectedCount || count == 0 || count == len(cluster.liveBlobs) {
 			t.Errorf("the node has %d of %d blobs after the repair, and had %d", count, len(cluster.liveBlobs), expectedCount)

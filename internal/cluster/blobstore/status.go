@@ -153,7 +153,7 @@ func (s *Service) CollectStatuses(ctx context.Context, maximumAge time.Duration)
 }
 
 func (s *Service) requestStatuses(ctx context.Context, nodes []string, maximumAge time.Duration) map[string]api.BlobStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.config.StatusTimeout)
 	defer cancel()
 	statuses := map[string]api.BlobStatus{}
 	replies := askAll(nodes, func(address string) (status nodeStatus, err error) {

@@ -46,7 +46,7 @@ const (
 	// short because another node can answer instead; slowTimeout applies when none did.
 	responseTimeout = 1500 * time.Millisecond
 	slowTimeout     = 30 * time.Second
-	// statusTimeout is the time after which a node is listed as unreachable.
+	// statusTimeout is the default of ServiceConfig.StatusTimeout.
 	statusTimeout = time.Second
 	// stallTimeout limits the time without progress in the middle of a transfer.
 	stallTimeout = 8 * time.Second
