@@ -22,6 +22,7 @@ import (
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -145,6 +146,7 @@ func startServer(
 		command, newExchange = r.listObserverCommand(), newObserverExchange
 	}
 	server := launcher.NewCommand(ctx, command[0], command[1:]...)
+	sandbox.PermitStreamSockets(server) // Python's multiprocessing and MPI need them. The observer checks each connect.
 	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())})
 	server.Stderr, server.WaitDelay = &r.stderr, time.Second
 	requests, err := server.StdinPipe()

@@ -43,6 +43,11 @@ func dropPrivileges(rules policy) error {
 			return fmt.Errorf("keep the descriptors of the program visible: %w", err)
 		}
 	}
+	if getLandlockVersion() < socketLandlockVersion && rules.mayExposeSockets() {
+		if err := denyUnixSockets(rules.PermitsStreamSockets); err != nil {
+			return fmt.Errorf("deny Unix sockets: %w", err)
+		}
+	}
 	if getLandlockVersion() < minimumLandlockVersion {
 		return nil
 	}

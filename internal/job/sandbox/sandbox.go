@@ -60,6 +60,8 @@ type policy struct {
 	SourceDirectories []string
 	// Replica is set only by NewReplicaCommand.
 	Replica *Replica
+	// PermitsStreamSockets is set only by PermitStreamSockets.
+	PermitsStreamSockets bool
 	// OwnPath is the path that the running program had, and InheritedFiles has the descriptors that its parent has left open.
 	OwnPath        string
 	InheritedFiles []descriptorIdentity

@@ -45,6 +45,8 @@ func runFixture(action, argument string) error {
 			_, err = net.Dial("tcp", listener.Addr().String())
 		}
 		return err
+	case "send-datagram", "send-from-raw-pair", "connect-stream-pair", "dial-own-unix-listener":
+		return runSocketFixture(action, argument)
 	case "set-attribute":
 		return unix.Setxattr(argument, "user.test", []byte("value"), 0)
 	case "allocate":
