@@ -157,7 +157,7 @@ func (w *worker) selectJob(jobs []*activeJob) *activeJob {
 	best, bestAffinity := jobs[0], w.getAffinity(jobs[0])
 	for _, active := range jobs[1:min(len(jobs), localityWindow)] {
 		affinity := w.getAffinity(active)
-		if affinity >= 0 && cmp.Or(best.getPriority().CompareRounds(active.getPriority()), affinity-bestAffinity) > 0 {
+		if affinity >= 0 && cmp.Or(compareUnitLengths(best, active), best.getPriority().CompareRounds(active.getPriority()), affinity-bestAffinity) > 0 {
 			best, bestAffinity = active, affinity
 		}
 	}

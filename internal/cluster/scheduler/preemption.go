@@ -35,6 +35,7 @@ func (s *Scheduler) preemptUnits() {
 		s.hasShortTurns = turn < api.BusyHeartbeatInterval
 		s.rebalanceChildren(&s.root, s.listLeases(turn), turn)
 	}
+	s.preemptForShortJobs()
 }
 
 // getTurnDuration divides rotationPeriod among the developers who wait without a slot, as a time-sharing kernel does.
@@ -192,7 +193,7 @@ func (s *Scheduler) preemptLease(l *lease, owner *share) {
 	l.isPreempted = true
 	l.unit.job.session.addLeases(0, +1)
 	l.worker.awaitsCommitsUntil = s.now + maximumDemotion
-	if owner.leaseCount == owner.preemptedCount && owner.parent != &s.root {
+	if owner.leaseCount == owner.preemptedCount && owner != &s.root && owner.parent != &s.root {
 		owner.demotion = min(max(2*owner.demotion, minimumDemotion), maximumDemotion)
 		owner.demotedUntil = s.now + owner.demotion
 	}

@@ -74,9 +74,20 @@ func (a *activeJob) getPriority() job.Priority {
 	return job.Priority{EarlierUnitCount: a.record.CommittedUnitCount, Cost: a.record.Summary.GetCost(a.record.Cost)}
 }
 
-// compareJobs extends job.Priority to a total order.
+// compareUnitLengths orders the jobs with hasLongUnits after the others.
+func compareUnitLengths(a, b *activeJob) int {
+	switch {
+	case a.hasLongUnits == b.hasLongUnits:
+		return 0
+	case a.hasLongUnits:
+		return +1
+	}
+	return -1
+}
+
+// compareJobs extends compareUnitLengths and job.Priority to a total order.
 func compareJobs(a, b *activeJob) int {
-	return cmp.Or(a.getPriority().Compare(b.getPriority()),
+	return cmp.Or(compareUnitLengths(a, b), a.getPriority().Compare(b.getPriority()),
 		a.record.SubmittedAt.Compare(b.record.SubmittedAt), strings.Compare(a.record.ID, b.record.ID))
 }
 
@@ -98,7 +109,9 @@ func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
 	if now-starved.servedAt >= starvationTimeout {
 		return starved
 	}
-	count := sort.Search(len(s.readyJobs), func(index int) bool { return s.readyJobs[index].getPriority().CompareRounds(job.Priority{}) > 0 })
+	count := sort.Search(len(s.readyJobs), func(index int) bool {
+		return s.readyJobs[index].hasLongUnits || s.readyJobs[index].getPriority().CompareRounds(job.Priority{}) > 0
+	})
 	if count < 2 || now-s.readyJobs[count-1].addedAt < expediteDelay {
 		return nil
 	}

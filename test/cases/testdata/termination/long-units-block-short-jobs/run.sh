@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: Long units hold all slots of a batch, and its short jobs do not start until a unit timeout
-# known-bug
-# Exit status: 1 while the bug shows, 0 if all short jobs end within 10 s, 2 if the set-up or the control fails.
+# Exit status: 1 while the bug shows, 0 if all short jobs end within 80 s, 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
@@ -56,12 +55,12 @@ write_workloads night long 1 2
 start_cluster
 count=$(count_short_jobs control 300)
 [ "$count" = 4 ] || exit_for_setup "${count:-0} of 4 short jobs of the control are complete after 300 s"
-# The long units take minutes, so no load hides the bug. A fix needs a longer timeout here.
-count=$(count_short_jobs night 10)
+# The long units take minutes, so no load hides the bug. A long unit yields after 40 s, and times out after 180 s.
+count=$(count_short_jobs night 80)
 [ -n "$count" ] || exit_for_setup "the batch was not accepted"
 if [ "$count" = 4 ]; then
 	echo "OK: all 4 short jobs are complete"
 	exit 0
 fi
-echo "BUG: $count of 4 short jobs are complete after 10 s beside 2 long jobs, expected 4 as in the control"
+echo "BUG: $count of 4 short jobs are complete after 80 s beside 2 long jobs, expected 4 as in the control"
 exit 1
