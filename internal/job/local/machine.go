@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -116,7 +117,10 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	prefetchContext, cancelPrefetch := context.WithCancel(ctx)
 	defer cancelPrefetch()
 	runner.Table = table
-	execute := runner.Execute
+	limiter := &memoryLimiter{limitBytes: getMemoryLimit(os.DirFS("/"))}
+	limiter.measureMemory = func() int64 { return sandbox.MeasureProcessTree(os.Getpid()) }
+	go limiter.monitorMemory(prefetchContext)
+	execute := limiter.wrapExecutor(runner.Execute)
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
 	}

@@ -161,6 +161,9 @@ func (p *Pool) executeWithRetries(next queuedUnit) (job.Result, error) {
 		if errors.Is(err, job.ErrMissingProgram) { // There is no other machine to retry on.
 			return job.Result{Error: err.Error()}, nil
 		}
+		if errors.Is(err, errMemoryLimit) { // It has already been repeated alone.
+			return job.Result{}, err
+		}
 		if attempt == maximumAttempts && ctx.Err() == nil {
 			return job.Result{}, fmt.Errorf("a work unit failed %d times: %w", attempt, err)
 		}

@@ -1,0 +1,10 @@
+# `check` had no memory limit
+
+- **Found by:** the independent test of termination at 76ef93c.
+- **Symptom:** a target that grew by 400 MB per second could exhaust the developer's machine.
+- **Cause:** only a worker's sandboxes were measured.
+- **Fix:** `check` sums the anonymous memory of its process tree every 250 ms. Above seven eighths of the machine's or control group's memory, it stops the running units and
+  repeats each alone. So only a unit that needs that much by itself fails, and its job is `incomplete`. The memory of other programs does not count, so load changes no result.
+- **Cost:** the polls, and the repeated units. A job that needs the last eighth, or swap, no longer completes.
+- **Limit:** a computation in the process of `check` continues until it tests its context. Control groups of version 1 are not read.
+- **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`.
