@@ -48,7 +48,8 @@ receives the same messages whether or not the revocation has happened, so it mus
 
 Old directories that are copied back onto a majority keep their ID. A disk from after that backup can then win an election. This is the
 loss of a majority of the disks, which the promises exclude. The simulation of such disks was removed with the term records, and the
-scenarios in `test/cases/testdata/operations` now restore with the command.
+scenarios in `test/cases/testdata/operations` now restore with the command. Workers and storage nodes
+[detect most such copies](bugs/cluster-directories-copied-back.md).
 
 ## A majority of empty disks
 

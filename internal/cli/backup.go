@@ -97,6 +97,10 @@ func reportRestoreLosses(command *cobra.Command, summary backup.RestoreSummary) 
 		fmt.Fprintf(command.ErrOrStderr(), "--ledger-from has omitted %d jobs that another SOURCE has.\n", summary.OmittedJobCount)
 	}
 	err := reportLostBlobs(summary.Summary, "no SOURCE has")
+	if summary.LaterStore != "" {
+		err = withExitStatus(exitIncomplete, errors.Join(
+			fmt.Errorf("%s has seen a later revision than the intact ledgers have, so they may lack acknowledged jobs", summary.LaterStore), err))
+	}
 	if summary.MayLackJobs {
 		return withExitStatus(exitIncomplete,
 			errors.Join(errors.New("the intact ledgers are no majority of the coordinators, so they may lack acknowledged jobs"), err))

@@ -15,3 +15,14 @@ This shows that some such waits are necessary, not all. If D died long before, t
 majorities, which C and E would remember. That needs changes of membership in the log and their rolling upgrade, and was not built.
 
 The case `cluster/five-coordinators-wait-with-four` is an expected failure, and docs/cluster.md states the condition.
+
+## Second reading
+
+A second reader compared the argument with `evaluatePeerReports`.
+
+- **Confirmed for a fixed membership.** If the unreachable and the starting members are together a majority, they can have committed an entry that no other
+  member has. At least one of them is unreachable, and two starting ones suffice among five, so a minority of old disks hides that entry. Otherwise the members
+  that have caught up are a majority, and the code continues. So the rule waits exactly when it must.
+- **Not shown for the order of the case.** There D dies, and the other four commit a job, before A and B restart. C and E still cannot exclude that A, B and D
+  have elected a leader meanwhile, but a logged exclusion of D would. The case therefore stays an open bug, and is no proven limit.
+- The manual said "dead" and "at once". A partition has the same effect, and so has a restart before the previous one has caught up. It now states that.

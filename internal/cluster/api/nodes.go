@@ -156,6 +156,8 @@ type PeerList struct {
 	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// Revoked has the keys of all RevokeRequests.
 	Revoked []string `json:"revoked,omitempty"`
+	// Rollback, unless empty, describes what CompareLedger has proved.
+	Rollback string `json:"rollback,omitempty"`
 }
 
 // DrainRequest stops or restarts the granting of units to a worker. Its running units finish.

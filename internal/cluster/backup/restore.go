@@ -36,6 +36,8 @@ type RestoreSummary struct {
 	UnreadableLedgers []error
 	// MayLackJobs means that one of those may have been the only one with an acknowledged job.
 	MayLackJobs bool
+	// LaterStore, unless empty, is a blob directory that has seen a later revision than any ledger has.
+	LaterStore string
 }
 
 // Restore creates the credentials of a new cluster and the data directory of its first coordinator. The other nodes
@@ -72,6 +74,9 @@ func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary,
 		summary.Summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
 		summary.OmittedJobCount, summary.UnreadableLedgers = sources.countOmittedJobs(latest), sources.ledgerErrors
 		summary.MayLackJobs = len(sources.ledgerErrors) > 0 && config.LedgerSource == "" && !sources.hasMajority()
+		if config.LedgerSource == "" {
+			summary.LaterStore = sources.findLaterStore(latest)
+		}
 		members := replication.NewFounders(config.Authority.Coordinators)
 		return errors.Join(archive.AddBases(), writeLedger(dataDirectory, summary.ClusterID, members, latest.Snapshot),
 			writeCredentials(filepath.Join(directory, credentials.DirectoryName), config.Authority, content))

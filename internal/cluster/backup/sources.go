@@ -112,6 +112,18 @@ func (s *sourceSet) hasMajority() bool {
 	return intactCount > len(occupants)/2 && len(s.ledgerErrors) <= len(occupants)/2
 }
 
+// findLaterStore returns a blob directory that has recorded a later revision than selected has, or the empty string. Only an
+// input with a coordinator's ledger claims to be current: a backup is known to precede the stores.
+func (s *sourceSet) findLaterStore(selected LedgerCopy) string {
+	for _, directory := range s.blobDirectories {
+		revision, _ := blobstore.ReadRevision(directory) // An unreadable file proves nothing.
+		if len(s.intactMembers) > 0 && revision > selected.Snapshot.Position.Index {
+			return directory
+		}
+	}
+	return ""
+}
+
 func (s *sourceSet) countOmittedJobs(selected LedgerCopy) int {
 	var ids []string
 	for _, other := range s.ledgers {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 	"lakemoor.example/crashcut/test/testutil"
@@ -86,6 +88,37 @@ func TestFormerDisksAndCopiesDoNotCountTowardAMajority(t *testing.T) {
 		sources := testutil.RequireValue(readSources(RestoreConfig{SourceDirectories: test.directories}))(t)
 		if actual := sources.hasMajority(); actual != test.expected {
 			t.Errorf("%s: hasMajority is %t, expected %t; errors: %v", name, actual, test.expected, sources.ledgerErrors)
+		}
+	}
+}
+
+func TestStoreWithALaterRevisionShowsAnOutdatedCopy(t *testing.T) {
+	members := replication.NewFounders([]string{"a:1", "b:1", "c:1"})
+	first, second := writeSourceDirectory(t, 0, members, replication.Established), writeSourceDirectory(t, 1, members, replication.Established)
+	backup := writeSourceDirectory(t, 0, nil, replication.Founding)
+	createStore := func(revision string) string {
+		directory := filepath.Join(t.TempDir(), BlobDirectoryName)
+		testutil.RequireValue(blobstore.NewArchive(t.Context(), directory, nil))(t)
+		if err := os.WriteFile(filepath.Join(directory, "revision"), []byte(revision), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return directory
+	}
+	equal, later := createStore("1"), createStore("2")
+	for name, test := range map[string]struct {
+		directories []string
+		expected    string
+	}{
+		"current ledgers":              {[]string{first, second, equal}, ""},
+		"later storage node":           {[]string{first, second, equal, later}, later},
+		"later coordinator, no ledger": {[]string{first, second, filepath.Dir(later)}, later},
+		"damaged revision":             {[]string{first, second, createStore("?")}, ""},
+		"backup and storage node":      {[]string{backup, later}, ""},
+	} {
+		config := RestoreConfig{SourceDirectories: test.directories, OutputDirectory: filepath.Join(t.TempDir(), "restored")}
+		config.Authority = testutil.RequireValue(credentials.NewAuthority([]string{"d:1"}))(t)
+		if summary := testutil.RequireValue(Restore(t.Context(), config))(t); summary.LaterStore != test.expected {
+			t.Errorf("%s: LaterStore is %q, expected %q", name, summary.LaterStore, test.expected)
 		}
 	}
 }

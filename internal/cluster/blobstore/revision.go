@@ -21,14 +21,22 @@ type LiveBlobs struct {
 
 // loadRevision leaves s.savedRevision at 0 if the file is missing or damaged. The next recordLiveBlobs then replaces it.
 // An unreadable file may have any revision, so it counts as the highest.
-func (s *store) loadRevision() error {
-	text, err := os.ReadFile(filepath.Join(s.directory, revisionFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *store) loadRevision() (err error) {
+	if s.savedRevision, err = ReadRevision(s.directory); err != nil {
 		s.savedRevision = math.MaxUint64
-		return err
 	}
-	s.savedRevision, _ = strconv.ParseUint(string(text), 10, 64)
-	return nil
+	return err
+}
+
+// ReadRevision returns the highest committed revision of the ledger that the store in directory has recorded. It is 0 if
+// the file is missing or damaged.
+func ReadRevision(directory string) (uint64, error) {
+	text, err := os.ReadFile(filepath.Join(directory, revisionFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	revision, _ := strconv.ParseUint(string(text), 10, 64)
+	return revision, nil
 }
 
 // recordLiveBlobs protects the copies of live from a collection at an earlier revision, also after a restart.

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
 
+	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/scheduler"
 	"lakemoor.example/crashcut/internal/job"
@@ -26,6 +28,8 @@ type machine struct {
 
 	mutex sync.RWMutex
 	state *scheduler.Machine
+	// election is the ledger as of the latest change of role.
+	election api.LedgerObservation
 	// finishedJobs has the jobs that became final during RunExclusively, as they were then.
 	finishedJobs []ledger.Job
 }
@@ -102,6 +106,7 @@ func (m *machine) SetLeading(isLeading bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.SetLeading(isLeading)
+	m.election = api.LedgerObservation{LeadershipID: rand.Text(), Revision: m.state.Ledger.Revision}
 	m.isLeading.Store(isLeading)
 }
 

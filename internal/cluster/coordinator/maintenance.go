@@ -60,9 +60,11 @@ func (s *Server) keepPeersConnected(ctx context.Context, _ time.Duration) {
 }
 
 // removeDeadSources keeps the blob service from directing downloads to workers that the leader has lost.
+// It also adopts a rollback that the leader knows.
 func (s *Server) removeDeadSources(ctx context.Context, _ time.Duration) {
 	if peers, err := callLeader(ctx, s, api.ListPeers, s.listPeers); err == nil {
 		s.blobs.RetainSources(peers.Incarnations)
+		s.recordRollback(peers.Rollback)
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Server) listPeers(ctx context.Context, _ api.Empty) (peers api.PeerList
 	err = s.useScheduler(func(current *scheduler.Scheduler, committed *ledger.Ledger) error {
 		peers = api.PeerList{
 			Version: s.getPeerVersion(current, committed), Workers: current.ListPeers(),
-			Coordinators: s.getStatus().GetAddresses(), Revoked: committed.ListRevoked(),
+			Coordinators: s.getStatus().GetAddresses(), Revoked: committed.ListRevoked(), Rollback: s.describeRollback(),
 		}
 		if getCaller(ctx).Role != credentials.Worker {
 			peers.Incarnations = current.ListIncarnations()

@@ -20,6 +20,8 @@ type access struct {
 	isLocal bool
 	// isWorkerContact means that a worker's request counts toward peerHealth.WorkerCount.
 	isWorkerContact bool
+	// servesJobs means that the route is refused after a rollback of the ledger.
+	servesJobs bool
 }
 
 var (
@@ -27,8 +29,9 @@ var (
 	clusterAccess     = access{roles: allRoles}
 	diagnosticAccess  = access{roles: allRoles, isLocal: true, isWorkerContact: true}
 	coordinatorAccess = access{roles: []credentials.Role{credentials.Coordinator}, isLocal: true}
-	workerAccess      = access{roles: []credentials.Role{credentials.Worker}, isLocal: true, isWorkerContact: true}
-	developerAccess   = access{roles: []credentials.Role{credentials.Operator, credentials.Developer}}
+	workerAccess      = access{roles: []credentials.Role{credentials.Worker}, isLocal: true, isWorkerContact: true, servesJobs: true}
+	nodeAccess        = access{roles: []credentials.Role{credentials.Coordinator, credentials.Worker}, isLocal: true}
+	developerAccess   = access{roles: []credentials.Role{credentials.Operator, credentials.Developer}, servesJobs: true}
 	operatorAccess    = access{roles: []credentials.Role{credentials.Operator}}
 	nodeListAccess    = access{roles: []credentials.Role{credentials.Coordinator, credentials.Operator, credentials.Developer}}
 )
@@ -57,6 +60,7 @@ func (s *Server) newHandler() http.Handler {
 	addMethod(s, mux, api.Fail, workerAccess, s.failUnit)
 
 	addMethod(s, mux, api.GetLeader, diagnosticAccess, s.getLeader)
+	addMethod(s, mux, api.CompareLedger, nodeAccess, s.compareLedger)
 	addMethod(s, mux, api.ListPeers, clusterAccess, s.listPeers)
 	addMethod(s, mux, api.ListNodes, nodeListAccess, s.listLeaderNodes)
 	addMethod(s, mux, api.VerifyNodes, nodeListAccess, s.verifyNodes)
@@ -133,6 +137,10 @@ func (s *Server) authorizeRequests(policy access, next http.Handler) http.Handle
 			if request.URL.Path == api.GetLeader.GetPath() {
 				s.leaderQueries.recordContact(request.RemoteAddr)
 			}
+		}
+		if err := s.getRollbackError(); err != nil && policy.servesJobs {
+			api.WriteError(writer, request, err)
+			return
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
 	})

@@ -95,6 +95,8 @@ type Server struct {
 	arePeersUpgraded atomic.Bool
 	// hasSeenEarlierPeer means that a peer has answered with a release before Config.Release since the start.
 	hasSeenEarlierPeer atomic.Bool
+	// rollback, unless nil, describes the proof that the ledger has lost committed revisions.
+	rollback atomic.Pointer[string]
 
 	// bodyBudgets maps the credentials.Identity of a caller to the *semaphore.Weighted of its large requests.
 	bodyBudgets sync.Map
@@ -345,7 +347,8 @@ func (s *Server) newRedirection() error {
 }
 
 func (s *Server) getLiveBlobs(ctx context.Context) (blobstore.LiveBlobs, error) {
-	if err := s.synchronizeLedger(ctx); err != nil {
+	// After a rollback, the blobs of the lost jobs must not be collected.
+	if err := cmp.Or(s.synchronizeLedger(ctx), s.getRollbackError()); err != nil {
 		return blobstore.LiveBlobs{}, err
 	}
 	return readLedger(s.machine, func(state *ledger.Ledger) blobstore.LiveBlobs {

@@ -69,6 +69,10 @@ func Run(ctx context.Context, config Config) error {
 			config.Logger.Info("storage node started", "address", config.Address)
 			group.Go(func() error { service.Run(ctx); return nil })
 			group.Go(func() error {
+				coordinators.MonitorLedger(ctx, config.DataDirectory, config.Credential.GetClusterID(), config.Logger)
+				return nil
+			})
+			group.Go(func() error {
 				return node.Serve(ctx, config.Credential, config.Listener, revocations.RejectRevoked(mux), config.Logger)
 			})
 		}

@@ -205,6 +205,10 @@ func (w *worker) serveUnits(ctx context.Context, handler http.Handler) error {
 	background.Go(func() error { w.cache.KeepConnected(lifetime); return nil })
 	background.Go(func() error { w.reserve.followDemand(lifetime); return nil })
 	background.Go(func() error { w.followPeers(lifetime); return nil })
+	background.Go(func() error {
+		w.client.MonitorLedger(lifetime, w.config.DataDirectory, w.config.Credential.GetClusterID(), w.config.Logger)
+		return nil
+	})
 
 	var leaseLoop sync.WaitGroup
 	leaseLoop.Go(func() { w.leaseUnits(leasing, lifetime) })
