@@ -29,6 +29,7 @@ var brokenBuilds = []struct {
 			{
 				File: "internal/cluster/coordinator/server.go", Old: "hasSynchronized atomic.Bool", New: "hasSynchronized, hasLed atomic.Bool",
 			},
+			ignoreRollbacks,
 		},
 		"depose-leader",
 		[]history.Promise{history.Linearizability, history.Durability},
@@ -39,10 +40,15 @@ var brokenBuilds = []struct {
 	}, {
 		File: "internal/cluster/replication/recovery.go", Function: "evaluatePeerReports",
 		Old: "n.countIntactDisks(reporters) <= len(n.members)/2", New: "false",
-	}}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
+	}, ignoreRollbacks}, "wipe-disk", []history.Promise{history.Durability, history.Linearizability, history.Authorization}},
 	{"drops what it refuses", []overlay.Edit{{
 		File: "internal/cluster/ledger/submit.go", Function: "addJob", Old: "return refusal", New: "return nil",
 	}}, "overload", []history.Promise{history.Durability}},
+}
+
+// ignoreRollbacks keeps a broken build from stopping itself before a client has seen its loss.
+var ignoreRollbacks = overlay.Edit{
+	File: "internal/cluster/coordinator/rollback.go", Function: "recordRollback", Old: `description != ""`, New: "false",
 }
 
 // testBrokenBuilds requires that the checker finds each of brokenBuilds.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Bug: Long units hold all slots of a batch, and its short jobs do not start until a unit timeout
+# exclusive
 # Exit status: 1 while the bug shows, 0 if all short jobs end within 80 s, 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
