@@ -3,21 +3,66 @@ package stripefs
 import (
 	"fmt"
 	"strconv"
+	"syscall"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
+// CheckDiskAges precedes Recover, which would delete the data that an earlier copy of a metadata server does not know.
+// It returns an error if one of disks, given in server order, is such a copy of any server. It changes nothing.
+func CheckDiskAges(disks []disk.Disk) error {
+	// A new or foreign disk has other counters too, and needs its own error.
+	if needsRepair, err := runCheckPhase(disks); !needsRepair || err != nil {
+		return err
+	}
+	statuses, err := readStoppedStatuses(disks)
+	if err != nil {
+		return err
+	}
+	if server := findEarlierCopy(statuses, nil, mergeCounters(statuses)); server >= 0 {
+		const format = `the directory of %s is an earlier copy; use its own directory, or accept the loss with ` + acceptCommand
+		return &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
+	}
+	return nil
+}
+
+// runCheckPhase returns the results of checkDisks.
+func runCheckPhase(disks []disk.Disk) (needsRepair bool, err error) {
+	check := task.Phase{Name: checkPhase, Keys: []string{""}, Run: func(context task.Context, _ string) (err error) {
+		needsRepair, err = checkDisks(context)
+		return err
+	}}
+	err = task.Program{Recovery: []task.Phase{check}}.Recover(disks)
+	return needsRepair, err
+}
+
+func readStoppedStatuses(disks []disk.Disk) ([]bootStatus, error) {
+	statuses := make([]bootStatus, ServerCount)
+	for server := range statuses {
+		if _, err := readJSONAttribute(disks[server], bootAttribute, &statuses[server].Record); err != nil {
+			return nil, fmt.Errorf("%s: %w", GetServerName(server), err)
+		}
+	}
+	return statuses, nil
+}
+
 // AcceptDisks follows Recover. It makes the disks, given in server order, the current ones of their cluster even if some are
-// earlier copies, and makes all other copies obsolete. It changes only counters, none of which a crash sets back.
+// earlier copies, and makes all other copies obsolete. It changes only counters, none of which a crash sets back,
+// and the second names that such a copy gives to moved objects.
 func AcceptDisks(disks []disk.Disk) error {
-	return runSteps(func() error { return raiseEpochs(disks) }, func() error { return advanceGenerations(disks) })
+	return runSteps(
+		func() error { return raiseEpochs(disks) },
+		func() error { return removeDuplicateNames(disks) },
+		func() error { return advanceGenerations(disks) },
+	)
 }
 
 // raiseEpochs keeps each metadata server from allocating an ID that an entry on either of them has.
 func raiseEpochs(disks []disk.Disk) error {
 	var usedEpochs [MetadataServerCount]uint64
 	for server := range MetadataServerCount {
-		err := visitEntries(disks[server], func(entry Entry) {
+		err := visitEntries(disks[server], func(_ link, entry Entry) {
 			allocator := entry.ID % idsPerSequenceNumber / MetadataServerCount
 			usedEpochs[allocator] = max(usedEpochs[allocator], uint64(entry.ID)/idsPerSequenceNumber/sequenceNumbersPerEpoch)
 		})
@@ -38,7 +83,7 @@ func raiseEpochs(disks []disk.Disk) error {
 }
 
 // visitEntries calls visit for each directory entry of a metadata server.
-func visitEntries(local disk.Disk, visit func(Entry)) error {
+func visitEntries(local disk.Disk, visit func(link, Entry)) error {
 	directoryNames, err := local.List(directoriesPath)
 	if err != nil {
 		return ignoreNotFound(err)
@@ -57,7 +102,7 @@ func visitEntries(local disk.Disk, visit func(Entry)) error {
 			if err != nil {
 				return err
 			}
-			visit(entry)
+			visit(link{directory, name}, entry)
 		}
 	}
 	return nil
@@ -67,18 +112,18 @@ func visitEntries(local disk.Disk, visit func(Entry)) error {
 func advanceGenerations(disks []disk.Disk) error {
 	var records [ServerCount]bootRecord
 	var hasRecord [ServerCount]bool
-	var generations generationVector
+	var generations, syncCounts generationVector
 	for server := range records {
 		var err error
 		if hasRecord[server], err = readJSONAttribute(disks[server], bootAttribute, &records[server]); err != nil {
 			return fmt.Errorf("%s: %w", GetServerName(server), err)
 		}
-		generations = generations.mergeWith(records[server].Generations)
+		generations, syncCounts = generations.mergeWith(records[server].Generations), syncCounts.mergeWith(records[server].SyncCounts)
 		records[0].Boot = max(records[0].Boot, records[server].Incarnation)
 	}
 	var servers []int
 	for server := range records {
-		if hasRecord[server] || generations[server] > 0 { // No client has reached the others.
+		if hasRecord[server] || generations[server] > 0 || syncCounts[server] > 0 { // No client has reached the others.
 			generations[server]++
 			servers = append(servers, server)
 		}
@@ -86,6 +131,7 @@ func advanceGenerations(disks []disk.Disk) error {
 	// Each server has its new generation before another knows it, so an interruption makes none count as a copy.
 	for _, includesOthers := range []bool{false, true} {
 		for _, server := range servers {
+			records[server].SyncCounts[server] = syncCounts[server]
 			if records[server].Generations[server] = generations[server]; includesOthers {
 				records[server].Generations = generations
 			}

@@ -102,7 +102,7 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 	if s.isActive || s.isActivating { // A wait could be for itself, if a trim calls another inactive server.
 		return nil
 	}
-	s.isActivating = true
+	s.isActivating, s.hasUncountedSync = true, true
 	s.record.ActiveBoot, s.record.Incarnation = s.record.Boot, s.incarnation
 	err = s.setNeedsRepair(true)
 	if s.isMetadataServer() && err == nil {

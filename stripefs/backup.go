@@ -40,12 +40,14 @@ type replicatedState struct {
 	progress     table[struct{}, int, progress]
 	// directoryRenameCount has one row, whose changes tell the other metadata server that paths have changed.
 	directoryRenameCount table[struct{}, struct{}, uint64]
+	// syncCount has one row, by which the other metadata server learns this one's element of bootRecord.SyncCounts.
+	syncCount table[struct{}, struct{}, uint64]
 }
 
 func (s *replicatedState) createTables(hasBackup bool) {
 	s.log.tables = []rowTable{
 		&s.attempts, &s.responses, &s.lockHolders, &s.fenceCounts, &s.leases, &s.images, &s.objects, &s.garbage,
-		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress, &s.directoryRenameCount,
+		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress, &s.directoryRenameCount, &s.syncCount,
 	}
 	for index := 0; hasBackup && index < len(s.log.tables); index++ {
 		s.log.tables[index].setLog(&s.log, byte(index))

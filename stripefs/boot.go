@@ -30,6 +30,8 @@ type bootRecord struct {
 	Generations generationVector `json:"generations,omitzero"`
 	// Incarnation is that of the last activation.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// SyncCounts has the count of this server, and a lower bound of that of each other one. See sync_count.go.
+	SyncCounts generationVector `json:"sync_counts,omitzero"`
 }
 
 type bootState struct {
@@ -100,6 +102,16 @@ func (s *restartableServer) storeRecord(record bootRecord) error {
 	return nil
 }
 
+// storeRecordOrDiscardBoot is storeRecord for a server that may have unsynced writes, which a failed sync can drop.
+func (s *restartableServer) storeRecordOrDiscardBoot(record bootRecord) error {
+	failedSyncCount := s.failedSyncCount
+	err := s.storeRecord(record)
+	if s.failedSyncCount != failedSyncCount && !s.isMetadataServer() {
+		s.discardBoot()
+	}
+	return err
+}
+
 func (s *restartableServer) setNeedsRepair(needsRepair bool) error {
 	record := s.record
 	record.NeedsRepair, record.TablesVersion = needsRepair, 0
@@ -124,14 +136,15 @@ func (s *restartableServer) reserveBoot() (err error) {
 // loss, and the next sync would succeed without them.
 func (s *bootState) discardBoot() { s.hasBoot, s.isActive = false, false }
 
-// syncCountingDisk counts the syncs that fail.
+// syncCountingDisk counts the syncs that fail, and sets hasSynced in each sync.
 type syncCountingDisk struct {
 	disk.Disk
 	failureCount *int
+	hasSynced    *bool
 }
 
 func (d syncCountingDisk) countFailure(err error) error {
-	if isDiskError(err) {
+	if *d.hasSynced = true; isDiskError(err) {
 		*d.failureCount++
 	}
 	return err
@@ -143,6 +156,7 @@ func (d syncCountingDisk) Fdatasync(path string) error { return d.countFailure(d
 
 // SyncRange implements disk.RangeSyncer. Only a sync request calls it, whose failure needs no count.
 func (d syncCountingDisk) SyncRange(path string, offset, length int64) error {
+	*d.hasSynced = true
 	if syncer, canSyncRange := d.Disk.(disk.RangeSyncer); canSyncRange {
 		return syncer.SyncRange(path, offset, length)
 	}

@@ -24,6 +24,7 @@ type connection struct {
 	clientCount  int
 	acknowledged [MetadataServerCount]stamp
 	lastReplies  [ServerCount]stamp
+	syncCounts   generationVector
 }
 
 // performHandshake sends the client's first requests. Plain servers execute them, and the others return a handshakeReply.
@@ -60,9 +61,14 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 }
 
 // resendUntilResponse waits for a server that is down as long as for a lock.
-func (c *connection) resendUntilResponse(requests []wire.Request) (responses [][]byte, err error) {
+func (c *connection) resendUntilResponse(requests []wire.Request) ([][]byte, error) {
+	return c.resendRequests(requests, maximumAttempts)
+}
+
+// resendRequests sends each of requests until it has a response, at most attemptCount times.
+func (c *connection) resendRequests(requests []wire.Request, attemptCount int) (responses [][]byte, err error) {
 	responses = make([][]byte, len(requests))
-	for attempt, backoff := 0, initialBackoff; attempt < maximumAttempts; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
+	for attempt, backoff := 0, initialBackoff; attempt < attemptCount; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
 		var indexes []int
 		var unanswered []wire.Request
 		for index, response := range responses {
@@ -83,9 +89,9 @@ func (c *connection) resendUntilResponse(requests []wire.Request) (responses [][
 	return responses, err
 }
 
-// exchangeEnvelopes returns the replies to envelopes, whatever their errors.
-func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseEnvelope, error) {
-	requests, replies := make([]wire.Request, len(envelopes)), make([]responseEnvelope, len(envelopes))
+// encodeRequests adds the connection's state to envelopes.
+func (c *connection) encodeRequests(envelopes []requestEnvelope) []wire.Request {
+	requests := make([]wire.Request, len(envelopes))
 	for index, envelope := range envelopes {
 		if envelope.server < MetadataServerCount {
 			envelope.Acknowledged = c.acknowledged[envelope.server]
@@ -95,16 +101,26 @@ func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseE
 		}
 		if envelope.Command < getStatusCommand && c.jobBoots != nil {
 			envelope.Incarnation = c.jobBoots[incarnationIndex]
+			if c.syncCounts != (generationVector{}) {
+				envelope.SyncCounts = &c.syncCounts
+			}
 		}
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
 	}
-	responses, err := c.resendUntilResponse(requests)
+	return requests
+}
+
+// exchangeEnvelopes returns the replies to envelopes, whatever their errors.
+func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseEnvelope, error) {
+	replies := make([]responseEnvelope, len(envelopes))
+	responses, err := c.resendUntilResponse(c.encodeRequests(envelopes))
 	for index := 0; err == nil && index < len(replies); index++ {
 		var isEnvelope bool
 		if replies[index].message, isEnvelope = decodeEnvelope(responses[index], &replies[index]); !isEnvelope {
 			err = fmt.Errorf("response of %s: %w", GetServerName(envelopes[index].server), syscall.EPROTO)
 		}
-		c.lastReplies[envelopes[index].server] = replies[index].Stamp
+		server := envelopes[index].server
+		c.lastReplies[server], c.syncCounts[server] = replies[index].Stamp, replies[index].SyncCount
 	}
 	return replies, err
 }

@@ -11,7 +11,9 @@ import (
 //
 // Those tables are lost with both metadata servers, and return to the past with their copies. So each server also has a generation,
 // which all servers record on their disks. A metadata server advances its own when it loads saved tables, and metadata0 when it
-// starts with empty ones. Either makes each copy of the stopped server obsolete.
+// starts with empty ones. Either makes each copy of the stopped server obsolete. The counts of sync_count.go do that for a running one.
+
+const acceptCommand = `"stripefs recover --accept-earlier-copy"`
 
 // generationVector is indexed by the server.
 type generationVector [ServerCount]uint64
@@ -30,6 +32,15 @@ func mergeGenerations(statuses []bootStatus) (merged generationVector) {
 	return merged
 }
 
+// mergeCounters returns a record with the highest Generations and SyncCounts of statuses.
+func mergeCounters(statuses []bootStatus) bootRecord {
+	merged := bootRecord{Generations: mergeGenerations(statuses)}
+	for _, status := range statuses {
+		merged.SyncCounts = merged.SyncCounts.mergeWith(status.Record.SyncCounts)
+	}
+	return merged
+}
+
 func (s *restartableServer) advanceGeneration() error {
 	record := s.record
 	record.Generations[s.index]++
@@ -44,10 +55,10 @@ func (s *restartableServer) learnGenerations(generations generationVector) error
 		s.record = record
 		return nil
 	}
-	failedSyncCount := s.failedSyncCount
-	err := s.storeRecord(record)
-	if s.failedSyncCount != failedSyncCount && !s.isMetadataServer() {
-		s.discardBoot()
+	err := s.storeRecordOrDiscardBoot(record)
+	if getErrno(err) == syscall.ENOSPC && s.isActive && !s.hasReserve() {
+		// Only a client can free space, and none runs before the generations are known. The next record stores them.
+		s.record, err = record, nil
 	}
 	return err
 }
@@ -101,7 +112,7 @@ func (s *restartableServer) listKnownProgress() (known []map[int]progress) {
 // getStatuses returns the statuses of all servers, or an error if one of them runs on an earlier copy of its directory.
 func (c *connection) getStatuses() ([]bootStatus, error) {
 	var previousKnown []map[int]progress
-	var previousGenerations generationVector
+	var previousCounters bootRecord
 	for {
 		replies, err := c.sendEnvelopes(addressEnvelopes(ServerCount, requestEnvelope{Command: getStatusCommand}))
 		if err != nil {
@@ -111,22 +122,23 @@ func (c *connection) getStatuses() ([]bootStatus, error) {
 		for server, reply := range replies {
 			statuses[server] = *reply.BootStatus
 		}
-		if server := findEarlierCopy(statuses, previousKnown, previousGenerations); server >= 0 {
-			const format = `%s runs on an earlier copy of its directory; start it on its own directory, or accept the loss with "stripefs recover"`
+		if server := findEarlierCopy(statuses, previousKnown, previousCounters); server >= 0 {
+			const format = `%s runs on an earlier copy of its directory; start it on its own directory, or accept the loss with ` + acceptCommand
 			return nil, &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
 		}
 		// A server may have progressed since its reply, so only a later status proves that it is behind.
-		previousKnown, previousGenerations = slices.Concat(replies[0].KnownProgress, replies[1].KnownProgress), mergeGenerations(statuses)
-		if findEarlierCopy(statuses, previousKnown, previousGenerations) < 0 {
+		previousKnown, previousCounters = slices.Concat(replies[0].KnownProgress, replies[1].KnownProgress), mergeCounters(statuses)
+		if findEarlierCopy(statuses, previousKnown, previousCounters) < 0 {
 			return statuses, nil
 		}
 	}
 }
 
-// findEarlierCopy returns the first inactive server that is behind known or generations, or -1.
-func findEarlierCopy(statuses []bootStatus, known []map[int]progress, generations generationVector) int {
+// findEarlierCopy returns the first inactive server that is behind known or the result of mergeCounters, or -1.
+func findEarlierCopy(statuses []bootStatus, known []map[int]progress, counters bootRecord) int {
 	for server, status := range statuses {
-		if !status.IsActive && status.Record.Generations[server] < generations[server] {
+		own := status.Record
+		if !status.IsActive && (own.Generations[server] < counters.Generations[server] || own.SyncCounts[server] < counters.SyncCounts[server]) {
 			return server
 		}
 		for _, values := range known {

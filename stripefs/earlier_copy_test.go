@@ -47,11 +47,7 @@ func TestEarlierMetadataCopyIsRefusedAfterKill(t *testing.T) {
 			expected := describeTree(t, client, "/")
 			cluster.killAllServers()
 			swapDisks()
-			reason := stripefs.GetServerName(copied[0]) + " runs on an earlier copy"
-			if isAfterRecovery && copied[0] == 1 {
-				reason = "metadata0 did not stop cleanly"
-			}
-			requireError(t, stripefs.NewClient(cluster).SyncAll(), reason)
+			requireError(t, stripefs.NewClient(cluster).SyncAll(), stripefs.GetServerName(copied[0])+" runs on an earlier copy")
 			swapDisks()
 			cluster.recoverDisks()
 			requireDurableTree(t, cluster, expected, fmt.Sprint("copies of ", copied))
@@ -69,7 +65,7 @@ func TestCopyFromBeforeRecoveryIsRefused(t *testing.T) {
 		cluster.recoverDisks()
 		swapDisks()
 		requireError(t, stripefs.NewClient(cluster).SyncAll(), stripefs.GetServerName(server)+" runs on an earlier copy")
-		cluster.recoverDisks()
+		cluster.acceptEarlierCopy()
 		runCalls(t, stripefs.NewClient(cluster), (*stripefs.Client).SyncAll)
 	}
 }
@@ -87,7 +83,7 @@ func TestAcceptedCopyRepeatsNoIDAndNoIncarnation(t *testing.T) {
 		earlier := stripefs.NewClient(cluster)
 		runCalls(t, earlier, newCreateCall("/old"), newRenameCall("/old", "/a/old"), (*stripefs.Client).SyncAll)
 		swapDisks()
-		cluster.recoverDisks()
+		cluster.acceptEarlierCopy()
 		client := stripefs.NewClient(cluster)
 		old := testutil.RequireValue(client.LookupPath("/a/old"))(t)
 		if created := testutil.RequireValue(client.Create("/new", stripefs.GetDefaultLayout()))(t).Entry; created.ID <= old.ID {
@@ -116,18 +112,42 @@ func TestRecoveryMarkInvalidatesSavedTables(t *testing.T) {
 	requireDurableTree(t, cluster, "file(0:0)", "recovery")
 }
 
+// The root and /b are on metadata0, and /a is on metadata1.
 func TestAcceptedCopyLeavesOneNameOfMovedFile(t *testing.T) {
 	t.Parallel()
-	cluster := startFaultyCluster(t, stripefs.DefaultModel)
-	runCalls(t, stripefs.NewClient(cluster), newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/file"))
+	for _, scenario := range []struct {
+		copied   int
+		renames  [][2]string
+		expected string
+	}{
+		{0, [][2]string{{"/file", "/a/file"}}, "a(file(0:0)other(0:0))b()"},
+		{1, [][2]string{{"/a/other", "/b/other"}}, "a()b(other(0:0))file(0:0)"},
+		{0, [][2]string{{"/b", "/a/b"}, {"/file", "/a/moved"}}, "a(b()moved(0:0)other(0:0))"},
+	} {
+		cluster, mkdir := startFaultyCluster(t, stripefs.DefaultModel), (*stripefs.Client).Mkdir
+		client := stripefs.NewClient(cluster)
+		runCalls(t, client, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newCreateCall("/file"), newCreateCall("/a/other"))
+		cluster.restartCleanly(scenario.copied)
+		swapDisks := cluster.copyDisks(scenario.copied)
+		for _, paths := range scenario.renames {
+			runCalls(t, client, newRenameCall(paths[0], paths[1]))
+		}
+		swapDisks()
+		cluster.acceptEarlierCopy()
+		requireDurableTree(t, cluster, scenario.expected, fmt.Sprint(scenario.renames))
+	}
+}
+
+// The copy has /b and /b/a, and metadata1 has the later name of b inside a.
+func TestAcceptedCopyLeavesNoCycleOfDirectories(t *testing.T) {
+	t.Parallel()
+	cluster, mkdir := startFaultyCluster(t, stripefs.DefaultModel), (*stripefs.Client).Mkdir
+	client := stripefs.NewClient(cluster)
+	runCalls(t, client, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newCreateCall("/a/file"), newRenameCall("/a", "/b/a"))
 	cluster.restartCleanly(0)
 	swapDisks := cluster.copyDisks(0)
-	runCalls(t, stripefs.NewClient(cluster), newRenameCall("/file", "/a/file"))
+	runCalls(t, client, newRenameCall("/b/a", "/a"), newRenameCall("/b", "/a/b"))
 	swapDisks()
-	cluster.recoverDisks()
-	var violation error
-	if tree := describeTree(t, stripefs.NewClient(cluster), "/"); tree != "a(file(0:0))" {
-		violation = fmt.Errorf("the tree is %q, expected only /a/file", tree)
-	}
-	testutil.ExpectKnownBug(t, "a file that has moved since an accepted copy has two names, and the unlink of one destroys it", violation)
+	cluster.acceptEarlierCopy()
+	requireDurableTree(t, cluster, "b(a(file(0:0)))", "cycle")
 }

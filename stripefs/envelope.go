@@ -73,6 +73,8 @@ type requestEnvelope struct {
 	Statuses     []bootStatus
 	// Generations is nil except in an activateCommand.
 	Generations *generationVector
+	// SyncCounts has the last responseEnvelope.SyncCount of each server. It is nil if all are 0, or if the command has no Incarnation.
+	SyncCounts *generationVector
 
 	server  int
 	message []byte
@@ -123,6 +125,8 @@ type responseEnvelope struct {
 	KnownProgress  []map[int]progress
 	Incarnation    uint64
 	Trims          []chunkAccess
+	// SyncCount is the server's own element of bootRecord.SyncCounts.
+	SyncCount uint64
 
 	message []byte
 }

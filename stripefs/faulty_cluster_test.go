@@ -136,12 +136,30 @@ func (c *faultyCluster) restartCleanly(servers ...int) {
 	}
 }
 
-func (c *faultyCluster) recoverDisks() {
-	disks := make([]disk.Disk, stripefs.ServerCount)
-	for server := range disks {
-		c.restartServer(server, true)
-		disks[server] = c.disks[server]
+func (c *faultyCluster) listDisks() (disks []disk.Disk) {
+	for _, local := range c.disks {
+		disks = append(disks, local)
 	}
+	return disks
+}
+
+// recoverDisks requires that no disk counts as an earlier copy.
+func (c *faultyCluster) recoverDisks() {
+	c.killAllServers()
+	requireNoError(c.t, stripefs.CheckDiskAges(c.listDisks()))
+	c.repairDisks()
+}
+
+// acceptEarlierCopy requires that a disk counts as one.
+func (c *faultyCluster) acceptEarlierCopy() {
+	c.killAllServers()
+	requireError(c.t, stripefs.CheckDiskAges(c.listDisks()), "is an earlier copy")
+	requireNoError(c.t, stripefs.RemoveCycles(c.listDisks()))
+	c.repairDisks()
+}
+
+func (c *faultyCluster) repairDisks() {
+	disks := c.listDisks()
 	requireNoError(c.t, stripefs.Recover(disks))
 	requireNoError(c.t, stripefs.AcceptDisks(disks))
 	for server := range disks {

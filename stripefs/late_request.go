@@ -1,6 +1,7 @@
 package stripefs
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -84,13 +85,19 @@ func (s *restartableServer) noteRename(entry Entry) {
 }
 
 // sendRenameConflicts follows a rename. It sends the clients with unfinished writes to the storage servers, which know no names.
+// It does not wait for one that is down, whose restart closes the connections of those clients.
 func (c *Client) sendRenameConflicts() error {
 	network, _ := c.network.(*clientNetwork)
 	if network == nil || len(network.writers) == 0 {
 		return nil
 	}
 	envelopes := addressEnvelopes(ServerCount, requestEnvelope{Command: noteWritersCommand, Writers: network.writers})
-	_, err := network.sendEnvelopes(envelopes[MetadataServerCount:])
+	// The first attempt may use a connection from before a restart.
+	const attemptCount = 2
+	_, err := network.resendRequests(network.encodeRequests(envelopes[MetadataServerCount:]), attemptCount)
+	if errors.Is(err, wire.ErrConnectionLost) {
+		return nil
+	}
 	return err
 }
 

@@ -251,3 +251,72 @@ func TestLateWriteOrTruncateLeavesRenamedFileUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestRenameWaitsForNoStorageServerThatIsDown(t *testing.T) {
+	t.Parallel()
+	for _, paths := range [][2]string{{"/a/file", "/a/final"}, {"/a/file", "/final"}, {"/a", "/final"}} {
+		cluster, writeCount := startFaultyCluster(t, stripefs.DefaultModel), math.MaxInt
+		writer, client := cluster.newKilledClient(&writeCount), stripefs.NewClient(cluster)
+		runCalls(t, writer, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/file"))
+		file := testutil.RequireValue(client.LookupPath("/a/file"))(t)
+		writeCount = 2 // The announcement and its backup.
+		requireError(t, writer.Write(file, []byte("dead"), 0), errKilled.Error())
+		lostCount := 0
+		cluster.interceptMessage = func(server int) bool {
+			if server == stripefs.MetadataServerCount {
+				lostCount++
+			}
+			return server == stripefs.MetadataServerCount
+		}
+		if runCalls(t, client, newRenameCall(paths[0], paths[1])); lostCount != 2 {
+			t.Errorf("rename %v has sent %d requests to the server that is down, expected 2", paths, lostCount)
+		}
+	}
+}
+
+// Another client overwrites the file before each of the first conflictCount exchanges, and once more while the last one is delayed
+// if isOverwritten. Whenever the delayed request has an effect, the unlink of a client that is only slow succeeds with the same one.
+func TestLateUnlinkHasNoEffectBeyondThatOfSlowClient(t *testing.T) {
+	t.Parallel()
+	effectCounts := map[bool]int{}
+	for _, isOverwritten := range []bool{false, true} {
+		for conflictCount := range 24 {
+			var trees [2]string
+			for index, isKilled := range []bool{true, false} {
+				cluster := startFaultyCluster(t, stripefs.DefaultModel)
+				other, remainingCount := stripefs.NewClient(cluster), conflictCount
+				runCalls(t, other, newCreateCall("/file"), newCreateCall("/kept"))
+				var delayed []wire.Request
+				_, err := cluster.newInterceptedClient(func(requests []wire.Request) error {
+					if remainingCount--; remainingCount >= 0 || remainingCount == -1 && isOverwritten {
+						_ = newWriteCall("/file", 0, 10+remainingCount)(other) // It fails after the unlink.
+					}
+					if remainingCount == -1 {
+						delayed = cloneRequests(requests)
+					}
+					if remainingCount < 0 && isKilled {
+						return errKilled
+					}
+					return nil
+				}).Unlink("/file")
+				if !isKilled {
+					requireNoError(t, err)
+				}
+				before := describeTree(t, other, "/")
+				testutil.RequireValue(cluster.Exchange(delayed))(t)
+				if trees[index] = describeTree(t, other, "/"); isKilled && trees[index] == before {
+					break
+				}
+			}
+			if trees[1] == "" {
+				continue
+			}
+			if effectCounts[isOverwritten]++; trees[0] != trees[1] {
+				t.Errorf("%d conflicts: the tree is %q after the late request, and %q after the slow call", conflictCount, trees[0], trees[1])
+			}
+		}
+	}
+	if effectCounts[false] == 0 || effectCounts[true] != 1 {
+		t.Errorf("by isOverwritten, %v late requests have had an effect, expected some without a conflict and only the last resend with one", effectCounts)
+	}
+}

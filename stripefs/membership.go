@@ -78,7 +78,7 @@ func StartMember(server int, local disk.Disk, host wire.Host, model, newClusterI
 	return m.handleMessage, nil
 }
 
-// StartProcess is StartMember in real time. The caller calls stop after the last request.
+// StartProcess is StartMember in real time, on a disk of which there can be copies. The caller calls stop after the last request.
 func StartProcess(
 	server int, local disk.Disk, host wire.Host, model, newClusterID string,
 ) (handler wire.Handler, stop func() error, err error) {
@@ -90,7 +90,7 @@ func StartProcess(
 	if err != nil {
 		return nil, nil, err
 	}
-	m.server.flushDelay = flushDelay
+	m.server.flushDelay, m.server.countsSyncs = flushDelay, true
 	return m.handleMessage, func() error {
 		err := RunWithReserves(m.server.stopCleanly, local)
 		if m.server.isActive {

@@ -33,6 +33,11 @@ func (s *restartableServer) allocateReserve() {
 	}
 }
 
+func (s *restartableServer) hasReserve() bool {
+	kind, err := s.disk.GetKind(reservePath)
+	return kind == disk.File && err == nil
+}
+
 var errReleaseNotSynced = errors.New("syncfs has failed after the unlink of " + reservePath)
 
 // runWithReserve is RunWithReserves for a server that continues to run. An active one allocates its reserve again.

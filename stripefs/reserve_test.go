@@ -96,3 +96,19 @@ func TestFailedSyncDuringMetadataRestartReportsLostWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestMetadataRestartNeedsNoSpaceOnServersWithoutReserve(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []int{0, 1} {
+		cluster, disks, file := startFillableCluster(t)
+		for server, local := range disks {
+			requireNoError(t, local.Unlink("/reserve"))
+			local.isFull = server != restarted
+		}
+		cluster.restartCleanly(restarted)
+		client := stripefs.NewClient(cluster)
+		requireNoError(t, client.Sync(file))
+		runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/file"), (*stripefs.Client).SyncAll)
+		requireDurableTree(t, cluster, "", "full disks")
+	}
+}

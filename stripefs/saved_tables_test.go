@@ -1,7 +1,6 @@
 package stripefs_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -146,29 +145,21 @@ func TestEarlierCopyOfDiskIsRefused(t *testing.T) {
 
 func TestCopyWithoutRecordOfItsAgeIsRefused(t *testing.T) {
 	t.Parallel()
-	for description, needsRecovery := range map[string]bool{
-		"a snapshot from after the last activation and flush of a server is accepted": false,
-		"recover accepts an earlier copy of a directory without an error":             true,
-	} {
-		t.Run(description, func(t *testing.T) {
-			t.Parallel()
-			const server = stripefs.MetadataServerCount
-			cluster := startFaultyCluster(t, stripefs.DefaultModel)
-			if needsRecovery {
-				cluster.restartCleanly(server)
-			}
-			earlier, client := *cluster.disks[server], stripefs.NewClient(cluster)
-			file := testutil.RequireValue(client.Create("/file", stripefs.GetDefaultLayout()))(t).Entry
-			runCalls(t, client, newSyncedWriteCall("/file", 0, 1<<20))
-			cluster.disks[server] = &earlier
-			if cluster.restartServer(server, false); needsRecovery {
-				cluster.recoverDisks()
-			}
-			var violation error
-			if data, err := stripefs.NewClient(cluster).ReadAll(file, 0, -1); err == nil && bytes.Contains(data, []byte{0}) {
-				violation = errors.New("the synced file reads as zeros, expected an error")
-			}
-			testutil.ExpectKnownBug(t, description, violation)
-		})
+	for _, needsRecovery := range []bool{false, true} {
+		const server = stripefs.MetadataServerCount
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		if needsRecovery {
+			cluster.restartCleanly(server)
+		}
+		earlier, client := *cluster.disks[server], stripefs.NewClient(cluster)
+		file := testutil.RequireValue(client.Create("/file", stripefs.GetDefaultLayout()))(t).Entry
+		runCalls(t, client, newSyncedWriteCall("/file", 0, 1<<20))
+		cluster.disks[server] = &earlier
+		if cluster.restartServer(server, false); needsRecovery {
+			cluster.killAllServers()
+			requireError(t, stripefs.CheckDiskAges(cluster.listDisks()), "storage0 is an earlier copy")
+		}
+		_, err := stripefs.NewClient(cluster).ReadAll(file, 0, -1)
+		requireError(t, err, "storage0 runs on an earlier copy")
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	return &cobra.Command{
+	var acceptsEarlierCopy bool
+	command := &cobra.Command{
 		Use:   "recover DIRECTORY",
 		Short: "Repair the disks of a stopped cluster, which are DIRECTORY/metadata0 and so on",
 		Args:  cobra.ExactArgs(1),
@@ -25,7 +26,11 @@ func newRecoverCommand() *cobra.Command {
 				defer local.Close()
 				disks[server] = local
 			}
-			for _, runStep := range []func([]disk.Disk) error{stripefs.Recover, stripefs.AcceptDisks} {
+			steps := []func([]disk.Disk) error{stripefs.CheckDiskAges, stripefs.Recover, stripefs.AcceptDisks}
+			if acceptsEarlierCopy {
+				steps[0] = stripefs.RemoveCycles
+			}
+			for _, runStep := range steps {
 				if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {
 					return fmt.Errorf("recover %s: %w", arguments[0], err)
 				}
@@ -33,4 +38,7 @@ func newRecoverCommand() *cobra.Command {
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&acceptsEarlierCopy, "accept-earlier-copy", false,
+		"accept directories that are earlier copies, and lose what has been stored since")
+	return command
 }

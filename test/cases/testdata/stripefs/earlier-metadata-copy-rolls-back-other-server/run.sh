@@ -16,7 +16,7 @@ run_scenario() {
 	[ "$(run_job reader.star 2>&1)" = '["first,second", "first,second"]' ] || fail_setup "the files are not intact before the fault"
 	stop_servers "$1" {0..11}
 	rm -rf own && mv disks/metadata0 own && mv copy disks/metadata0
-	if $2; then stripefs recover disks || fail_setup "recover failed"; fi
+	if $2; then stripefs recover --accept-earlier-copy disks || fail_setup "recover failed"; fi
 	start_servers {0..11}
 	result=$(run_job reader.star 2>&1)
 }

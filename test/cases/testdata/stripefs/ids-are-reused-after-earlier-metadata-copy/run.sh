@@ -13,7 +13,7 @@ run_scenario() {
 	run_job archive.star || fail_setup "archive.star failed"
 	stop_servers TERM {0..11}
 	if $1; then rm -rf disks/metadata0 && mv copy disks/metadata0; fi
-	stripefs recover disks || fail_setup "recover failed"
+	stripefs recover --accept-earlier-copy disks || fail_setup "recover failed"
 	start_servers {0..11}
 	run_job writer.star || fail_setup "writer.star failed"
 	stop_servers TERM {0..11}

@@ -1,0 +1,45 @@
+package stripefs
+
+// A snapshot of a running server differs from its directory after a kill only in what the server has synced since. So a
+// server from StartProcess durably counts its syncs, and before the call returns a metadata server other than itself durably
+// records the count. A storage server also stores the counts that the client of a sync has seen.
+//
+// A count is durable on its own server before any other learns it, so no crash leaves a server behind the record of another.
+
+type syncCounter struct {
+	// countsSyncs is false in a recording, which has no copies of disks.
+	countsSyncs bool
+	// hasUncountedSync is whether a request, a flush or the start has synced the disk since the last count.
+	hasUncountedSync bool
+	// learnedSyncCounts are those of the other servers, which the next count stores.
+	learnedSyncCounts generationVector
+}
+
+// storeSyncCounts follows each request. It returns no error, because the request's own changes are durable: the next request
+// repeats a failed count.
+func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope) {
+	if !s.countsSyncs || s.backup == nil && !s.isActive {
+		return
+	}
+	if envelope.SyncCounts != nil && !s.isFromOtherIncarnation(envelope) {
+		s.learnedSyncCounts = s.learnedSyncCounts.mergeWith(*envelope.SyncCounts)
+	}
+	if envelope.Command == updateBackupCommand {
+		other := getBackupServer(s.index)
+		count, _ := s.syncCount.readValue(s.backup, noGroup, struct{}{})
+		s.learnedSyncCounts[other] = max(s.learnedSyncCounts[other], count)
+	}
+	record := s.record
+	s.learnedSyncCounts[s.index] = 0
+	if record.SyncCounts = record.SyncCounts.mergeWith(s.learnedSyncCounts); s.hasUncountedSync {
+		record.SyncCounts[s.index]++
+	} else if record == s.record || envelope.Command != confirmSyncCommand && envelope.Command != updateBackupCommand {
+		return
+	}
+	if s.storeRecordOrDiscardBoot(record) != nil {
+		return
+	}
+	if s.hasUncountedSync = false; s.isMetadataServer() {
+		s.syncCount.setValue(noGroup, struct{}{}, record.SyncCounts[s.index])
+	}
+}
