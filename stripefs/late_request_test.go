@@ -320,3 +320,23 @@ func TestLateUnlinkHasNoEffectBeyondThatOfSlowClient(t *testing.T) {
 		t.Errorf("by isOverwritten, %v late requests have had an effect, expected some without a conflict and only the last resend with one", effectCounts)
 	}
 }
+
+// An exchange has no timeout, so each request to a paused server blocks its client.
+func TestRenameWaitsForNoPausedStorageServer(t *testing.T) {
+	t.Parallel()
+	cluster, writeCount := startFaultyCluster(t, stripefs.DefaultModel), math.MaxInt
+	writer, client := cluster.newKilledClient(&writeCount), stripefs.NewClient(cluster)
+	runCalls(t, writer, newCreateCall("/file"))
+	file := testutil.RequireValue(client.LookupPath("/file"))(t)
+	writeCount = 2 // The announcement and its backup.
+	requireError(t, writer.Write(file, []byte("dead"), 0), errKilled.Error())
+	var violation error
+	cluster.interceptMessage = func(server int) bool {
+		if server >= stripefs.MetadataServerCount {
+			violation = errors.New("the rename has sent a request to " + stripefs.GetServerName(server))
+		}
+		return false
+	}
+	runCalls(t, client, newRenameCall("/file", "/final"))
+	testutil.ExpectKnownBug(t, "a rename during an unfinished write waits for a paused storage server", violation)
+}

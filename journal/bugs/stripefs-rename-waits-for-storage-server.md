@@ -6,4 +6,4 @@
 - **Fix:** it is sent twice, because the first connection may be from before a restart. A server that is down needs no list: its connections, and the late requests in them, are gone.
   One that only this client cannot reach may run the late write, which stripefs-late-request-without-conflict.md shows to be no loss.
 - **Cost:** none. A server that is paused, or whose host drops packets, still delays such a rename.
-- **Test:** `TestRenameWaitsForNoStorageServerThatIsDown`.
+- **Test:** `TestRenameWaitsForNoStorageServerThatIsDown`; `TestRenameWaitsForNoPausedStorageServer` is expected to fail.

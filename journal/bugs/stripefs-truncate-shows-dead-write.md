@@ -6,4 +6,4 @@
 - **Cause:** `truncate` raises the size before it trims the chunks, and a read was repeated only after a lower size.
 - **Fix:** while a file has an unfinished write, a read that ends during a `truncate` returns `EAGAIN` and helps it, and one that overlaps its end is
   repeated.
-- **Test:** `TestGrowingTruncateShowsNoBytesOfKilledWriter`.
+- **Test:** `TestGrowingTruncateShowsNoBytesOfKilledWriter`; the seeded bug `read-precedes-trims`, which `--faults rank-kill` finds in about one seed of eight.

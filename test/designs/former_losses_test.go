@@ -37,6 +37,15 @@ var formerLosses = []mutants.Mutant{
 		Workload: "read_during_rewrite.star", Flags: []string{"--faults", "server-restart"},
 		Expected: "application", Title: "check failed if a storage server restarts.*",
 	},
+	{
+		Name: "read-precedes-trims", Description: "a read during a growing truncate returns the bytes that a killed rank has left beyond the size",
+		Edits: []overlay.Edit{
+			{File: restartableFile, Function: "executeOnMetadata", Old: "s.mayReadUntrimmedBytes(envelope, in)", New: "false"},
+			{File: restartableFile, Function: "executeOnMetadata", Old: "len(s.leases.groups[in.ID]) > 0", New: "false"},
+		},
+		Workload: "read_during_truncate.star", Flags: []string{"--faults", "rank-kill", "--seeds", "30"},
+		Expected: "application", Title: "check failed if a rank is killed.*",
+	},
 }
 
 func TestFaultsFindFormerLosses(t *testing.T) {
@@ -47,9 +56,15 @@ func TestFaultsFindFormerLosses(t *testing.T) {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			arguments := []string{"-j", "2", "--fail-fast", "--skip-fix-tests", filepath.Join(workloadDirectory, bug.Workload)}
-			requireExpectedFinding(t, bug, runCheck(t, bug, arguments...)[0].Findings)
-			if result := runCheck(t, mutants.Mutant{Flags: bug.Flags}, arguments...)[0]; len(result.Findings)+len(result.Unexplorable) > 0 {
-				t.Errorf("the unchanged build has the findings %+v and the unexplorable states %+v", result.Findings, result.Unexplorable)
+			results := runCheck(t, bug, arguments...)
+			for _, result := range results[1:] {
+				results[0].Findings = append(results[0].Findings, result.Findings...)
+			}
+			requireExpectedFinding(t, bug, results[0].Findings)
+			for _, result := range runCheck(t, mutants.Mutant{Flags: bug.Flags}, arguments...) {
+				if len(result.Findings)+len(result.Unexplorable) > 0 {
+					t.Errorf("the unchanged build has the findings %+v and the unexplorable states %+v", result.Findings, result.Unexplorable)
+				}
 			}
 		})
 	}
