@@ -56,7 +56,7 @@ func (b Batch) GetGateVerdict(jobReport report.Report) report.Verdict {
 func (b Batch) getNewFindingVerdict(jobReport report.Report) report.Verdict {
 	verdict := report.VerdictAccepted
 	if !triage.HasAllFindings(jobReport) || jobReport.Coverage.HasKind(report.SkippedScenarios) ||
-		b.Risks.HasUnacceptedContribution(triage.OmitKnownContributions(jobReport, b.Baseline)) {
+		b.Risks.HasUnacceptedContribution(triage.OmitKnownContributions(jobReport, b.Baseline, b.Reports)) {
 		verdict = report.VerdictUnknown
 	}
 	for _, finding := range jobReport.Findings {

@@ -29,15 +29,24 @@ func (r Risks) HasUnacceptedContribution(jobReport report.Report) bool {
 	return slices.ContainsFunc(jobReport.Contributions, func(c report.Contribution) bool { return !r.unexpired.ImpliesAll(c.Assumptions) })
 }
 
-// OmitKnownContributions returns jobReport without the contributions that its predecessor in baseline has too.
-func OmitKnownContributions(jobReport report.Report, baseline []report.Report) report.Report {
-	for _, earlier := range baseline {
-		if earlier.Name != jobReport.Name {
-			continue
-		}
-		jobReport.Contributions = slices.DeleteFunc(slices.Clone(jobReport.Contributions), func(c report.Contribution) bool {
-			return slices.ContainsFunc(earlier.Contributions, func(known report.Contribution) bool { return reflect.DeepEqual(known, c) })
-		})
+// OmitKnownContributions returns jobReport without the contributions that its predecessor in baseline has too. batch has the
+// current jobs, and may lack jobReport. Of several possible predecessors, each must have the contribution.
+func OmitKnownContributions(jobReport report.Report, baseline, batch []report.Report) report.Report {
+	if len(jobReport.Contributions) == 0 {
+		return jobReport
 	}
+	index := slices.IndexFunc(batch, func(other report.Report) bool { return reflect.DeepEqual(other, jobReport) })
+	if index < 0 {
+		index, batch = len(batch), append(slices.Clip(batch), jobReport)
+	}
+	matches, _ := matchJobs(baseline, batch)
+	match := matches[index]
+	if len(match.predecessors) == 0 || match.isSurplus {
+		return jobReport
+	}
+	jobReport.Contributions = slices.DeleteFunc(slices.Clone(jobReport.Contributions), func(c report.Contribution) bool {
+		isEqual := func(known report.Contribution) bool { return reflect.DeepEqual(known, c) }
+		return !slices.ContainsFunc(match.predecessors, func(earlier int) bool { return !slices.ContainsFunc(baseline[earlier].Contributions, isEqual) })
+	})
 	return jobReport
 }
