@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -52,6 +53,33 @@ func TestGoProgramWritesOnlyToItsOwnDirectory(t *testing.T) {
 	refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", "-log="+w.getPath("run.log"))
 	w.requireText(refusal.stderr, "can write only to its empty working directory")
 	w.runShell("test ! -e run.log")
+}
+
+func TestGoProgramNamesShortVariables(t *testing.T) {
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	for _, buildFlags := range []string{"", "-ldflags=-s"} {
+		w.runShell(`go build -C "$1" -buildvcs=false ` + buildFlags + ` -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
+		for _, name := range []string{"SYNC", "DIR"} {
+			refusal := w.runCommand(2, "record", "--output", "short.trace", "--", "env", name+"=x", "./fields")
+			w.requireText(refusal.stderr, "the environment variable "+name+",")
+		}
+		w.runCommand(0, "record", "--output", "short.trace", "--", "env", "TERM=x", "USER=x", "CI=x", "TZ=x", "DEBUG=x", "_=x", "./fields")
+	}
+}
+
+func TestGoProgramCreatesATemporaryDirectoryThatTheMachineHas(t *testing.T) {
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
+	directory := testutil.RequireValue(os.MkdirTemp("/tmp", "fields-"))(t) //nolint:usetesting // TMPDIR may be another directory.
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	w.runShell("mkdir " + directory + "/logs; echo earlier >" + directory + "/logs/note")
+	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-log-directory="+directory+"/logs")
+	w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 0 is damaged")
+	w.runShell("grep -q earlier " + directory + "/logs/note")
+	refusal := w.runCommand(2, "record", "--output", "log.trace", "--", "./fields", directory+"/logs")
+	w.requireText(refusal.stderr, "which its sandbox hides")
 }
 
 func TestSnapshotsListSymbolicLinks(t *testing.T) {

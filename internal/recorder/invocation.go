@@ -103,6 +103,8 @@ type hiddenLookups struct {
 func (h *hiddenLookups) visitNewDirectory(path string) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(h.launcher.ScratchDirectory, path)
+	} else if !sandbox.IsWithin(path, h.launcher.ScratchDirectory) {
+		path = h.launcher.ResolveTemporaryPath(path)
 	}
 	path = filepath.Clean(path)
 	if _, err := os.Stat(filepath.Dir(path)); err == nil && sandbox.IsWithin(path, h.launcher.ScratchDirectory) {
@@ -126,6 +128,8 @@ func (h *hiddenLookups) visitPath(path string) {
 		userPath, privatePath = filepath.Join(os.Getenv("HOME"), strings.TrimPrefix(path, scratchDirectory)), path
 	case !h.launcher.HidesPath(path) || sandbox.IsLibrarySetting(path):
 		return // The Go runtime and its standard library read the machine's settings.
+	default:
+		privatePath = h.launcher.ResolveTemporaryPath(path)
 	}
 	if _, err := os.Stat(privatePath); err == nil {
 		return
@@ -148,7 +152,8 @@ func (h *hiddenLookups) findHiddenPath() string {
 }
 
 // validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program
-// but not in the recorder, which links the same runtime and SDK. Reading a variable makes no system call.
+// but not in the recorder, which links the same runtime and SDK, or is a string constant of the program's own code. Reading a
+// variable makes no system call.
 func validateEnvironment(programPath string, declared []string) error {
 	peer, err := unix.GetsockoptUcred(remote.InheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
@@ -159,10 +164,15 @@ func validateEnvironment(programPath string, declared []string) error {
 	if err := errors.Join(programErr, recorderErr); err != nil {
 		return err
 	}
+	ownConstants, err := listOwnConstants(program, recorder)
+	if err != nil {
+		return fmt.Errorf("read the string constants of %s: %w", programPath, err)
+	}
+	delete(ownConstants, "_") // The shell sets it to the path of the command.
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
 		isDeclared := slices.ContainsFunc(declared, func(other string) bool { return strings.HasPrefix(other, name+"=") })
-		if !isDeclared && bytes.Contains(program, []byte(name)) && !bytes.Contains(recorder, []byte(name)) {
+		if !isDeclared && name != "" && (ownConstants[name] || bytes.Contains(program, []byte(name)) && !bytes.Contains(recorder, []byte(name))) {
 			const format = "the program names the environment variable %s, which its sandbox lacks; " +
 				"pass --env %[1]s to store its value in the trace, or --env %[1]s= for an empty one"
 			return fmt.Errorf(format, name)

@@ -151,6 +151,25 @@ func (p policy) listTemporaryDirectories() []string {
 	return []string{"/dev/shm", "/tmp"}
 }
 
+// formatTemporaryPrefix returns the start of the name that the private copy of directory has in the scratch directory.
+func formatTemporaryPrefix(directory string) string {
+	return ".temporary-" + filepath.Base(directory) + "-"
+}
+
+// ResolveTemporaryPath returns the path below l.ScratchDirectory that the running command of l sees as absolutePath, or the empty
+// string unless that is in one of its private temporary directories.
+func (l Launcher) ResolveTemporaryPath(absolutePath string) string {
+	entries, _ := os.ReadDir(l.ScratchDirectory) // Without them, no path is private.
+	for _, directory := range (policy{}).listTemporaryDirectories() {
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), formatTemporaryPrefix(directory)) && IsWithin(absolutePath, directory) {
+				return filepath.Join(l.ScratchDirectory, entry.Name(), strings.TrimPrefix(filepath.Clean(absolutePath), directory))
+			}
+		}
+	}
+	return ""
+}
+
 // createTemporaryMounts returns a writable mount of a new directory at directory, unless one of others shows the real one.
 // The parents of the mount points of others below it are read-only mounts.
 func createTemporaryMounts(directory, scratchDirectory string, others []bindMount) ([]bindMount, error) {
@@ -160,7 +179,7 @@ func createTemporaryMounts(directory, scratchDirectory string, others []bindMoun
 	if isMounted(others, directory) {
 		return nil, nil
 	}
-	source, err := os.MkdirTemp(scratchDirectory, ".temporary")
+	source, err := os.MkdirTemp(scratchDirectory, formatTemporaryPrefix(directory))
 	mounts := []bindMount{{path: directory, source: source, flags: writableFlags}}
 	for _, other := range others {
 		relativePath, isBelow := strings.CutPrefix(other.path, directory+"/")

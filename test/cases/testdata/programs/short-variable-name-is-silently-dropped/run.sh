@@ -1,7 +1,6 @@
 #!/bin/bash
 # record must refuse an undeclared variable that is set and that the Go program names, whatever its name.
 # requires: go
-# known-bug
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 finish_test() { echo "$2"; exit "$1"; }
 command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
