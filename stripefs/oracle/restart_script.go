@@ -84,7 +84,8 @@ func (h *history) buildScriptScenario(
 		return func(recovered task.Restart) (*trace.Trace, error) {
 			var checksums []trace.Checksum
 			job := record.Job{RankCount: 1, RestartPlacement: placement, Run: func(rank record.Rank) error {
-				return describeRestartError(workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums))
+				err := workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums)
+				return attributeToScript(describeRestartError(err), restart.Function)
 			}}
 			t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(job)
 			if err == nil {
@@ -110,4 +111,28 @@ func (h *history) buildScriptScenario(
 			return oracle, nil
 		},
 	}
+}
+
+// attributeToScript gives a failure in err the site of function, unless it has one.
+func attributeToScript(err error, function *starlark.Function) error {
+	if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Site == (trace.Site{}) {
+		position := function.Position()
+		failure.Site = trace.Site{Function: function.Name(), File: position.Filename(), Line: int(position.Line)}
+	}
+	return err
+}
+
+// buildRestartCheckScenario runs oracle, which is restart and check, on the build. io.attempt hides a call that the build refuses
+// and the model accepts, so only check can show its absence.
+func buildRestartCheckScenario(oracle []task.Phase, restart *starlark.Function) task.Scenario {
+	run := func(recovered task.Restart) (*trace.Trace, error) {
+		failures, _ := task.RunProgram(task.Program{Oracle: oracle}, recovered.Disks, recovered.HasExecuted)
+		for _, failure := range failures {
+			if failure.Layer == task.Application && !failure.IsSampled {
+				return nil, attributeToScript(&failure, restart)
+			}
+		}
+		return new(trace.Trace), nil
+	}
+	return task.Scenario{Name: "restart-check", Layer: task.Application, MakesScriptCalls: true, Run: run}
 }

@@ -35,7 +35,26 @@ ranks = 2
 def run(io, rank):
     io.checkpoint("/checkpoints", 1, "state of %d" % rank, layout="shared-file")
 `
+	stageScript = `
+def run(io, rank):
+    for index in range(30):
+        io.write(io.create("/part%d" % index), 0, "x" * 9000)
+        if index == 11:
+            io.create("/stage")
+            io.rename("/stage", "/done")
+`
+	attemptedUnlinkScript = `
+def restart(io):
+    io.attempt(io.unlink, "/stage")
+def check(io):
+    if io.exists("/stage"):
+        fail("restart has not removed /stage")
+`
 )
+
+var refusedUnlinkEdits = []overlay.Edit{{
+	File: "stripefs/session.go", Function: "Unlink", Old: `string) error {`, New: `string) error { if name == "/stage" { return checkRange(-1, 0) };`,
+}}
 
 var changedBuilds = []changedBuild{
 	{
@@ -117,7 +136,7 @@ def restart(io):
 `,
 	},
 	{
-		name: "call-of-restart-is-refused", title: "restart failed",
+		name: "call-of-restart-is-refused", title: "^restart failed in restart$",
 		edits: []overlay.Edit{{File: "stripefs/client_data.go", Function: "Truncate", Old: `size int64) error {`,
 			New: `size int64) error { if size == 333 { return checkRange(-1, 0) };`}},
 		script: `
@@ -132,6 +151,22 @@ def restart(io):
         io.truncate(io.open("/stage"), 333)
 `,
 	},
+	{
+		name: "call-of-restart-is-refused-beside-a-finding", title: "^restart failed in restart$", edits: refusedUnlinkEdits,
+		script: stageScript + `
+def restart(io):
+    if io.exists("/stage"):
+        io.unlink("/stage")
+def check(io):
+    if io.exists("/part29"):
+        io.expect("/part28", 0, "x" * 9000)
+`,
+	},
+	{
+		name: "attempted-call-of-restart-is-refused", title: "^check failed in restart$", edits: refusedUnlinkEdits,
+		script: stageScript + attemptedUnlinkScript,
+	},
+	{name: "attempted-call-of-restart-on-a-correct-build", script: stageScript + attemptedUnlinkScript},
 	{
 		name: "save-in-restart-removes-the-old-steps-first", title: "checkpoint corrupt|restore failed|checkpoint lost",
 		edits: []overlay.Edit{{File: saveFile, Function: "prepareStep", Old: `if err := removeInterruptedSave(`, New: `

@@ -46,10 +46,14 @@ func (s *search) runScriptCalls(candidates []persistence.Set, usesModel bool) {
 		return
 	}
 	for index := range s.program.Scenarios {
-		if scenario := &s.program.Scenarios[index]; scenario.MakesScriptCalls && (usesModel || scenario.Layer != task.Filesystem) {
+		if scenario := &s.program.Scenarios[index]; hasCallOracle(scenario) && (usesModel || scenario.Layer != task.Filesystem) {
 			s.runScriptScenario(s.selectRanks(scenario, nil), candidates)
 		}
 	}
+}
+
+func hasCallOracle(scenario *task.Scenario) bool {
+	return scenario.MakesScriptCalls && scenario.BuildOracle != nil
 }
 
 func (s *search) runScriptScenario(scenario *scenarioView, candidates []persistence.Set) {
@@ -113,16 +117,24 @@ func (s *search) judgeScriptCalls(crash persistence.Set, scenario *scenarioView)
 	return second, hasFailure
 }
 
-// judgeRestartResult reports an error of the script's restart on the build, after a crash that passes on the model. It does
-// nothing once the job has a finding, which may be the cause.
+// judgeRestartResult reports a failure of the script's restart on the build, or of the check that follows it, after a crash that
+// passes on the model. No finding of the application's first crashes can be the cause. It reports only the first such failure, which
+// no rule accepts.
 func (s *search) judgeRestartResult(crash persistence.Set) {
-	scenario := s.findScriptRestart()
-	if scenario == nil || s.err != nil || s.layerLimit < task.LayerCount || !s.table.Evaluate(s.passing, crash) {
+	if s.hasFailedRestart || s.err != nil || !s.table.Evaluate(s.passing, crash) {
 		return
 	}
-	view := s.selectRanks(scenario, nil)
-	if _, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view); len(result.Failures) > 0 {
-		s.addScenarioFinding(crash, view, result.Failures[0])
+	for index := range s.program.Scenarios {
+		scenario := &s.program.Scenarios[index]
+		if !runsOnlyScript(scenario) {
+			continue
+		}
+		view := s.selectRanks(scenario, nil)
+		if _, result := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), view); len(result.Failures) > 0 {
+			s.addScenarioFinding(crash, view, result.Failures[0])
+			s.hasFailedRestart = true
+			return
+		}
 	}
 }
 
@@ -148,7 +160,7 @@ func (s *secondTrace) listCodePaths() (paths []string) {
 // searchScriptCalls is runScriptCalls for one crash.
 func (s *search) searchScriptCalls(crash persistence.Set) {
 	for index := range s.program.Scenarios {
-		if scenario := &s.program.Scenarios[index]; scenario.MakesScriptCalls && s.err == nil {
+		if scenario := &s.program.Scenarios[index]; hasCallOracle(scenario) && s.err == nil {
 			s.judgeScriptCalls(crash, s.selectRanks(scenario, nil))
 		}
 	}

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A build that refuses a call of `restart` has the status 0 if the job has an unrelated accepted risk
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
