@@ -4,5 +4,6 @@
 - **Symptom:** a server of `stripefs serve` that skipped an `fsync` was `PASSED`, and `UNKNOWN` without a finding under `--faults`.
 - **Cause:** only executions with faults used `StartRestartableServers`, and the job dropped the findings of their baseline.
 - **Fix:** every job with a selector judges one more race, on those servers. A failing baseline reports its findings.
-- **Cost:** one more recording and exploration per job. A Go program without `--executions` runs once, and so still omits the layer.
+- **Then:** a bug of that layer that needs another schedule or placement still passed. All races are now repeated on those servers.
+- **Cost:** a job has about 2.3 times its races, which added 0 to 100% to the time of eight short scripts of two ranks. A Go program without `--executions` runs once, and so still omits the layer.
 - **Test:** `TestVerdictOfAChangedBuild`; case `builds/bug-in-the-production-server-has-no-finding`.

@@ -89,6 +89,23 @@ var changedBuilds = []changedBuild{
 				if in.Operation == opTrimChunk &&`}},
 	},
 	{
+		name: "production-client-skips-a-sync-of-another-schedule", title: "durable name lost",
+		edits: []overlay.Edit{{File: "stripefs/client_network.go", Function: "newEnvelope", Old: `if in.Operation == opTrimChunk &&`,
+			New: `if in.Operation == opSyncDirectory && in.ID != RootID { in.Operation = opList; envelope.message = encodeValue(in) }
+				if in.Operation == opTrimChunk &&`}},
+		script: `
+ranks = 2
+def setup(io):
+    io.mkdir("/out")
+def run(io, rank):
+    if rank == 1:
+        for index in range(5):
+            io.mkdir("/out/part%d" % index)
+    elif io.exists("/out/part4"):
+        io.fsync_dir("/out")
+`,
+	},
+	{
 		name: "listing-without-its-footprint", title: "check failed",
 		edits: []overlay.Edit{
 			{File: "stripefs/footprint.go", Old: `b.addAccess(instrument.UpdateAccess, directory.getVariable(listingVariable))`},
