@@ -41,7 +41,10 @@ type faultInjector struct {
 	exchangeLimit int
 	// idleRequestLimit is that of plan, for a RankOrder.
 	idleRequestLimit int
-	pauseDescription string
+	// baselineSites are the lines that make requests without a fault, and earlierRequestCount counts the requests before the fault.
+	baselineSites       map[Site]bool
+	earlierRequestCount int
+	pauseDescription    string
 	// failedClientCall is the outermost one in which a disk call has failed.
 	failedClientCall int32
 	// eventCountsAtError holds, by process, the number of events at the first ReportError after the fault.
@@ -54,6 +57,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		job.startServers = job.StartRestartableServers
 	}
 	exchangeLimit, idleRequestLimit := 0, 0
+	var baselineSites map[Site]bool
 	return search(func(fault faults.Fault) (*faults.Execution, error) {
 		endpoints, err := job.startServers()
 		if err != nil {
@@ -61,7 +65,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		}
 		r := newRecorder(endpoints, job, plan{}, payloads)
 		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit, idleRequestLimit: idleRequestLimit}
-		r.fault.eventCountsAtError = map[int32]int{}
+		r.fault.eventCountsAtError, r.fault.baselineSites = map[int32]int{}, baselineSites
 		r.fault.execution.SendCounts, r.serverEventCounts = make([]int, job.RankCount), make([]int, len(endpoints))
 		r.isFurtherExecution = fault.Kind != "" || payloads != nil
 		if err := r.runJobWithFault(ctx, job); err != nil {
@@ -69,6 +73,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		}
 		if fault.Kind == "" {
 			exchangeLimit, idleRequestLimit = r.profile.getRequestLimit(), r.profile.idleRequestCount+minimumIdleRequestLimit
+			baselineSites = r.profile.listSites()
 		}
 		r.fault.execution.Kind, r.fault.execution.ExpendableServers = fault.Kind, job.ExpendableServers
 		if fault.Pause != (faults.Pause{}) {
@@ -77,7 +82,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		}
 		if fault.RankOrder != 0 {
 			r.fault.execution.Kind = faults.OrderedHandlers
-			faults.ExtendDescription(&r.trace, plan{rankOrder: fault.RankOrder}.describeDifferences())
+			faults.ExtendDescription(&r.trace, plan{rankOrder: fault.RankOrder, preemption: fault.Preemption}.describeDifferences())
 		}
 		hasRunHandler := r.hasRunHandler()
 		r.removeFailedCalls()
@@ -114,7 +119,8 @@ func (r *recorder) beginFault(description string, call int32) string {
 	r.fault.hasHappened, r.trace.Execution.Description = true, description+r.describeCall(",", call)
 	if r.fault.RankOrder != 0 { // The position of the fault holds only in the schedule of the baseline.
 		r.plan.rankOrder, r.plan.requestLimit = r.fault.RankOrder, r.fault.exchangeLimit
-		r.plan.idleRequestLimit = r.fault.idleRequestLimit
+		r.plan.idleRequestLimit, r.plan.preemption = r.fault.idleRequestLimit, r.fault.Preemption
+		r.fault.earlierRequestCount = len(r.profile.requests)
 	}
 	return r.trace.Execution.Description
 }
@@ -145,6 +151,9 @@ func (r *recorder) isFaultPending(kind string, process int) bool {
 func (r *recorder) runNextJob(ctx context.Context, job Job) error {
 	if err := r.restartIfDue(r.fault.Process, trace.None); err != nil {
 		return err
+	}
+	if r.plan.rankOrder != 0 && r.plan.preemption == 0 {
+		r.fault.execution.Preemptions = r.profile.listHandlerPreemptions(r.fault.earlierRequestCount, r.fault.baselineSites)
 	}
 	first := r.ranks[0].process
 	for _, rank := range r.ranks[1:] {

@@ -8,7 +8,10 @@
   `ENAMETOOLONG`, invalid options of `Save` and panics of the Go runtime are findings. A handler in a job of several ranks is a bound too: its
   schedules are not searched.
 - **Then:** the ranks take turns from the fault on, in both orders, which finds the race of the case. A handler with another placement is a bound too.
-- **Still open:** a search of the schedules and placements. The position of a fault holds only in the schedule of the baseline, and the contract graph has no failed calls.
+- **Then:** a handler that tests and then acts still passed, because two orders never run another rank between its calls. Each order now has one
+  preemption per line whose request conflicts with another rank's, if one of the two lines makes no request in the baseline. That gave eight short scripts
+  1 to 3 times the executions with turns (`TestErrorHandlerIsPreempted`). Pairs of other lines are left out: their number grows with the whole script.
+- **Still open:** a complete search of the schedules and placements. The position of a fault holds only in the schedule of the baseline, and the contract graph has no failed calls.
 - **Cost:** a handler that never ends runs up to the limit of 250,000 calls, for about 20 s.
 - **Test:** `TestErrorHandlersAreJudged`, `TestPanicDetectorFindsOnlyPanicsOfTheRuntime`; cases `stripefs/long-error-handler-is-killed-and-passes`,
   `stripefs/invalid-call-in-error-handler-passes` and `usage/fault-race-passes`.

@@ -77,6 +77,40 @@ def check(io):
 	}
 }
 
+func TestErrorHandlerIsPreempted(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	// Both ranks take over only if one tests between the test and the claim of the other. The padding excludes that by chance.
+	const source = `
+ranks = 2
+def setup(io):
+    io.mkdir("/claims")
+def take_over(io, rank):
+    for index in range(6 * rank):
+        io.mkdir("/padding%d" % index)
+    if CLAIM:
+        io.mkdir("/claims/%d" % rank)
+def run(io, rank):
+    has_failed = rank == 0 and io.attempt(io.mkdir, "/out") != None
+    io.barrier()
+    if has_failed or rank == 1:
+        take_over(io, rank) if rank == 1 else HANDLER
+def check(io):
+    if io.exists("/claims/0") and io.exists("/claims/1"):
+        fail("two ranks have taken over")
+`
+	for _, test := range []struct {
+		claim, handler string
+		status         int
+	}{
+		{`not io.list_dir("/claims")`, `io.list_dir("/claims") or io.mkdir("/claims/0")`, exitFailed},
+		{`not io.attempt(io.mkdir, "/lock")`, `io.attempt(io.mkdir, "/lock") or io.mkdir("/claims/0")`, exitPassed},
+	} {
+		scriptPath := writeWorkload(t, strings.NewReplacer("CLAIM", test.claim, "HANDLER", test.handler).Replace(source))
+		runCheck(t, test.status, "--faults", "io-error", "--skip-fix-tests", scriptPath)
+	}
+}
+
 func TestPollByARefusedCallIsEnded(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()

@@ -59,6 +59,8 @@ type Fault struct {
 	HasRankOrders bool
 	// RankOrder, unless 0, lets the ranks take turns from the fault on: 1 in ascending order, and -1 in descending order.
 	RankOrder int
+	// Preemption, unless 0, is one of the Execution.Preemptions of the same RankOrder.
+	Preemption int
 
 	// Errno and Effect describe a failed disk call.
 	Errno  syscall.Errno
@@ -80,6 +82,8 @@ type Execution struct {
 	ExpendableServers []int
 	// Pauses are those during which another rank can run.
 	Pauses []Pause
+	// Preemptions are the numbers of the requests before which a turn of a RankOrder can end, to reverse a race of an error handler.
+	Preemptions []int
 	// RetryCount counts the repetitions of a disk call that has failed without an effect, in the same client call.
 	RetryCount int
 	// HasUnsearchedHandler means that a rank has continued after a failed call, and that the execution has other schedules or

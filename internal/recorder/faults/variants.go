@@ -44,7 +44,7 @@ func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, er
 		for _, order := range []int{1, -1} {
 			if ordered := fault; fault.HasRankOrders && first.HasUnsearchedHandler && len(first.SendCounts) > 1 {
 				ordered.RankOrder = order
-				if execution, err := record(ordered); !yield(execution, err) || err != nil {
+				if !recordRankOrder(record, ordered, yield) {
 					return
 				}
 			}
@@ -58,6 +58,20 @@ func RecordVariants(record RecordFunction, fault Fault) iter.Seq2[*Execution, er
 			yield(record(fault))
 		}
 	}
+}
+
+// recordRankOrder yields the execution of ordered, and those with its preemptions. It reports whether the sequence continues.
+func recordRankOrder(record RecordFunction, ordered Fault, yield func(*Execution, error) bool) bool {
+	execution, err := record(ordered)
+	if !yield(execution, err) || err != nil {
+		return false
+	}
+	for _, ordered.Preemption = range execution.Preemptions {
+		if preempted, err := record(ordered); !yield(preempted, err) || err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // listServerLosses returns a copy of e with a trace.ServerLoss for each expendable server that has stored data.
