@@ -4,6 +4,8 @@
 - **Symptom:** a server of `stripefs serve` that skipped an `fsync` was `PASSED`, and `UNKNOWN` without a finding under `--faults`.
 - **Cause:** only executions with faults used `StartRestartableServers`, and the job dropped the findings of their baseline.
 - **Fix:** every job with a selector judges one more race, on those servers. A failing baseline reports its findings.
-- **Then:** a bug of that layer that needs another schedule or placement still passed. All races are now repeated on those servers.
-- **Cost:** a job has about 2.3 times its races, which added 0 to 100% to the time of eight short scripts of two ranks. A Go program without `--executions` runs once, and so still omits the layer.
+- **Then:** a bug of that layer that needs another schedule or placement still passed. Both orders of the ranks and all placements are now
+  repeated on those servers.
+- **Still open:** the preemptions. With them, eight short scripts of two ranks passed with 2.3 times the races and up to twice the time; the suites were not run.
+- **Cost:** one more recording and exploration per order and placement. A Go program without `--executions` runs once, and so still omits the layer.
 - **Test:** `TestVerdictOfAChangedBuild`; case `builds/bug-in-the-production-server-has-no-finding`.
