@@ -7,5 +7,7 @@
 - **Fix:** it runs after each selected first crash that passes, which no finding of the application explains. If it uses `io.attempt`, the scenario
   `restart-check` also runs `check`. Without `io.attempt` a refusal is an error of `restart`, so a failing `check` remains a failed audit. Both findings
   name the script's `restart`.
+- **Failed attempt:** a finding for every failure of that `check` also blames the build for a defect of the model, which must fail the audit. After
+  errors that the model has too, such as `ENOENT`, the state is therefore unexplorable.
 - **Cost:** up to about 200 real restarts also in a job with a finding, and as many whole checks for a `restart` with `io.attempt`.
 - **Test:** `TestVerdictOfAChangedBuild`, and the cases.

@@ -1,8 +1,11 @@
 package oracle
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"go.starlark.net/starlark"
 
@@ -122,17 +125,37 @@ func attributeToScript(err error, function *starlark.Function) error {
 	return err
 }
 
-// buildRestartCheckScenario runs oracle, which is restart and check, on the build. io.attempt hides a call that the build refuses
-// and the model accepts, so only check can show its absence.
-func buildRestartCheckScenario(oracle []task.Phase, restart *starlark.Function) task.Scenario {
+// ordinaryRefusals depend only on the names and handles, as the model of the file system knows them.
+var ordinaryRefusals = []syscall.Errno{
+	syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR, syscall.ESTALE, syscall.EBADF,
+}
+
+// buildRestartCheckScenario runs restart and check on the build. io.attempt hides a call that the build refuses and the model
+// accepts, so only check can show its absence. After ordinaryRefusals alone the model may be wrong instead, so a failure is a limit.
+func (h *history) buildRestartCheckScenario(loaded *workload.Script, application *check.Check) task.Scenario {
+	const name = "restart-check"
 	run := func(recovered task.Restart) (*trace.Trace, error) {
-		failures, _ := task.RunProgram(task.Program{Oracle: oracle}, recovered.Disks, recovered.HasExecuted)
-		for _, failure := range failures {
-			if failure.Layer == task.Application && !failure.IsSampled {
-				return nil, attributeToScript(&failure, restart)
+		restart, refusal := h.describeRestart(loaded), ""
+		observeRefusal := func(text string) {
+			if !slices.ContainsFunc(ordinaryRefusals, func(errno syscall.Errno) bool { return text == errno.Error() }) {
+				refusal = cmp.Or(refusal, text)
 			}
 		}
-		return new(trace.Trace), nil
+		restart.Interpret = func(view fsview.View) error {
+			session := stripefs.NewSession(h.newLocalRank(view.Context))
+			return describeRestartError(workload.RunObservedRestart(restart.Function, restart.ArgumentLists, session, &view, observeRefusal))
+		}
+		oracle := append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(restart)...)
+		failures, _ := task.RunProgram(task.Program{Oracle: oracle}, recovered.Disks, recovered.HasExecuted)
+		index := slices.IndexFunc(failures, func(failure task.Failure) bool { return failure.Layer == task.Application && !failure.IsSampled })
+		switch {
+		case index < 0:
+			return new(trace.Trace), nil
+		case refusal == "":
+			return nil, &task.LimitError{Reason: "check passes after restart on the model, but fails after restart on the build", Source: name}
+		}
+		failures[index].Message += fmt.Sprintf(", after io.attempt in restart has returned %q", refusal)
+		return nil, attributeToScript(&failures[index], restart.Function)
 	}
-	return task.Scenario{Name: "restart-check", Layer: task.Application, MakesScriptCalls: true, Run: run}
+	return task.Scenario{Name: name, Layer: task.Application, MakesScriptCalls: true, Run: run}
 }

@@ -35,6 +35,20 @@ func RunRestart(
 	return runRestartWith(nil, function, argumentLists, session, view, checksums)
 }
 
+// RunObservedRestart is RunRestart on view, and passes each text that io.attempt returns to observeRefusal.
+func RunObservedRestart(
+	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, observeRefusal func(string),
+) error {
+	attempt := func(thread *starlark.Thread, builtin *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+		result, err := callAttempt(thread, builtin, positional, keywords)
+		if text, isRefused := result.(starlark.String); isRefused {
+			observeRefusal(string(text))
+		}
+		return result, err
+	}
+	return runRestartWith(starlark.StringDict{"attempt": starlark.NewBuiltin("attempt", attempt)}, function, argumentLists, session, view, nil)
+}
+
 // runRestartWith is RunRestart with replacements for some methods of io.
 func runRestartWith(
 	replacements starlark.StringDict,

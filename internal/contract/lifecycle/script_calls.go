@@ -134,6 +134,8 @@ func (s *search) judgeRestartResult(crash persistence.Set) {
 			s.addScenarioFinding(crash, view, result.Failures[0])
 			s.hasFailedRestart = true
 			return
+		} else if len(result.Limits) > 0 && !scenario.IsScriptRestart {
+			s.addLimit(result.Limits[0], s.table.NewSingleton(crash))
 		}
 	}
 }
