@@ -74,7 +74,7 @@ func TestGoProgramCreatesATemporaryDirectoryThatTheMachineHas(t *testing.T) {
 	w.runShell(`go build -C "$1" -buildvcs=false -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
 	directory := testutil.RequireValue(os.MkdirTemp("/tmp", "fields-"))(t) //nolint:usetesting // TMPDIR may be another directory.
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	w.runShell("mkdir " + directory + "/logs; echo earlier >" + directory + "/logs/note")
+	w.runShell("mkdir " + directory + "/logs; echo earlier >" + directory + "/logs/note; touch " + directory + "/logs/other")
 	w.runCommand(0, "record", "--output", "log.trace", "--", "./fields", "-log-directory="+directory+"/logs")
 	w.requireText(w.runCommand(1, "check", "log.trace").stdout, "field 0 is damaged")
 	w.runShell("grep -q earlier " + directory + "/logs/note")

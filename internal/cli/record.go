@@ -65,6 +65,9 @@ type programFlags struct {
 // formatDeclaration returns the entry of invocation.DeclarationVariable for the recorder's environment.
 func (f programFlags) formatDeclaration() (string, error) {
 	declaration := invocation.Declaration{IsSandboxDisabled: f.sandbox.isDisabled}
+	if info, err := os.Stdin.Stat(); err == nil {
+		declaration.HasStandardInput = info.Mode()&os.ModeNamedPipe != 0 || info.Mode().IsRegular() && info.Size() > 0
+	}
 	for _, path := range f.sandbox.readablePaths {
 		absolutePath, err := filepath.Abs(path)
 		if _, statErr := os.Stat(path); cmp.Or(err, statErr) != nil {

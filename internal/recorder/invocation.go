@@ -48,7 +48,7 @@ func EnterSandbox() error {
 	if launcher.ScratchDirectory, err = os.MkdirTemp("", "crashcut-rank-"); err != nil {
 		return err
 	}
-	err = runConfinedRank(launcher, programPath, declaration.Environment)
+	err = runConfinedRank(launcher, programPath, declaration)
 	if err = errors.Join(err, sandbox.RemoveTree(launcher.ScratchDirectory)); err == nil {
 		os.Exit(0)
 	}
@@ -59,10 +59,10 @@ func EnterSandbox() error {
 // turn that mistake into an error.
 
 // runConfinedRank also returns an error if the rank looks for a file of the user that its sandbox hides.
-func runConfinedRank(launcher sandbox.Launcher, programPath string, environment []string) error {
+func runConfinedRank(launcher sandbox.Launcher, programPath string, declaration *invocation.Declaration) error {
 	syscall.CloseOnExec(remote.InheritedDescriptor) // A sandbox closes the descriptors that it would inherit implicitly.
 	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
-	command.Env = slices.Concat(command.Env, environment, []string{remote.RankVariable + "=" + os.Getenv(remote.RankVariable)})
+	command.Env = slices.Concat(command.Env, declaration.Environment, []string{remote.RankVariable + "=" + os.Getenv(remote.RankVariable)})
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.ExtraFiles = []*os.File{os.NewFile(remote.InheritedDescriptor, "launcher")}
 	if err := validateEnvironment(programPath, command.Env); err != nil {
@@ -74,8 +74,15 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, environment 
 			lookups.visitArgument(path)
 		}
 	}
-	err := sandbox.WatchLookups(command.Run, lookups.visitPath, lookups.visitNewDirectory)
+	readsStandardInput := false
+	err := sandbox.WatchLookups(command.Run, sandbox.LookupVisitor{
+		VisitPath: lookups.visitPath, VisitNewDirectory: lookups.visitNewDirectory, VisitListing: lookups.visitListing,
+		VisitStandardInput: func() { readsStandardInput = true },
+	})
 	switch hiddenPath := lookups.findHiddenPath(); {
+	case readsStandardInput && declaration.HasStandardInput:
+		return errors.New("the program reads its standard input, which is empty for a rank; " +
+			"pass the data as a file with --sandbox-read, or redirect the input of record from /dev/null")
 	case hiddenPath != "":
 		const format = "the program uses the local file %s, which its sandbox hides; " +
 			"use the absolute path, and pass it as --sandbox-read to record and to check"
@@ -119,13 +126,34 @@ func (h *hiddenLookups) visitArgument(path string) {
 	}
 }
 
+// listUserPaths returns what the rank's path names for the user. The scratch directory is its working directory and its HOME.
+func (h *hiddenLookups) listUserPaths(path string) []string {
+	if !filepath.IsAbs(path) || !sandbox.IsWithin(path, h.launcher.ScratchDirectory) {
+		return []string{path}
+	}
+	relativePath := strings.TrimPrefix(path, h.launcher.ScratchDirectory)
+	if home := os.Getenv("HOME"); home != "" {
+		return []string{filepath.Join(".", relativePath), filepath.Join(home, relativePath)}
+	}
+	return []string{filepath.Join(".", relativePath)}
+}
+
+// visitListing takes a listing for a lookup of each name that the user has there.
+func (h *hiddenLookups) visitListing(directory string) {
+	for _, userPath := range h.listUserPaths(directory) {
+		entries, _ := os.ReadDir(userPath) // The user cannot list it either.
+		for index := 0; index < len(entries) && h.filePath == ""; index++ {
+			h.visitPath(filepath.Join(directory, entries[index].Name()))
+		}
+	}
+}
+
 func (h *hiddenLookups) visitPath(path string) {
-	userPath, privatePath := path, ""
+	privatePath := path
 	switch scratchDirectory := h.launcher.ScratchDirectory; {
 	case !filepath.IsAbs(path):
 		privatePath = filepath.Join(scratchDirectory, path)
-	case sandbox.IsWithin(path, scratchDirectory) && os.Getenv("HOME") != "": // It is the rank's HOME.
-		userPath, privatePath = filepath.Join(os.Getenv("HOME"), strings.TrimPrefix(path, scratchDirectory)), path
+	case sandbox.IsWithin(path, scratchDirectory):
 	case !h.launcher.HidesPath(path) || sandbox.IsLibrarySetting(path):
 		return // The Go runtime and its standard library read the machine's settings.
 	default:
@@ -134,10 +162,12 @@ func (h *hiddenLookups) visitPath(path string) {
 	if _, err := os.Stat(privatePath); err == nil {
 		return
 	}
-	if info, err := os.Stat(userPath); err == nil && info.Mode().IsRegular() {
-		h.filePath = userPath
-	} else if err == nil && info.IsDir() {
-		h.directories = append(h.directories, [2]string{userPath, privatePath})
+	for _, userPath := range h.listUserPaths(path) {
+		if info, err := os.Stat(userPath); err == nil && info.Mode().IsRegular() {
+			h.filePath = userPath
+		} else if err == nil && info.IsDir() {
+			h.directories = append(h.directories, [2]string{userPath, privatePath})
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ type Declaration struct {
 	// ReadablePaths are absolute, and Environment has NAME=VALUE entries.
 	ReadablePaths, Environment []string
 	IsSandboxDisabled          bool
+	// HasStandardInput means that the standard input of `crashcut record` is a pipe, or a file with data. No rank gets it.
+	HasStandardInput bool
 }
 
 // EncodeList puts a NUL byte before each of values.
