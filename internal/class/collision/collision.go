@@ -207,7 +207,8 @@ func (s *collisionSearch) findRuns(variants []int, positions map[uint32]int) {
 		isAtMargin := run[0] <= marginLength || run[1] >= len(differing)-marginLength
 		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) &&
 			runs[index+1][0]-run[1] <= marginLength
-		if isShort || isAtMargin || hasNeighbor || s.isRecord(newRunVersion(differing[run[0]:run[1]], variants), differing[run[0]-1]+1) {
+		if isShort || isAtMargin || hasNeighbor || s.isRecord(newRunVersion(differing[run[0]:run[1]], variants), differing[run[0]-1]+1) ||
+			s.hasRareBoundary(newRunVersion(differing, variants), run) {
 			s.addCollision(differing[run[0]:run[1]]...)
 		}
 	}
@@ -261,28 +262,43 @@ func (s *collisionSearch) listComponents() (components [][]int) {
 
 // solveComponent returns the assignments under which the differences of component cancel.
 func (s *collisionSearch) solveComponent(component []int) (assignments [][]int, isComplete bool) {
-	options, choiceBits := make([][]uint32, len(component)), 0
+	options := make([][]uint32, len(component))
 	for index, piece := range component {
 		options[index] = s.differences[piece]
-		choiceBits += bits.Len(uint(len(options[index]) - 1))
 	}
-	isProperSubset := func(pieces []int) bool {
-		return len(pieces) < len(component) && s.findRoot(pieces[0]) == s.findRoot(component[0])
-	}
-	if choiceBits <= exactBits || len(component) <= 4 || s.isRankDeficient || slices.ContainsFunc(s.collisions, isProperSubset) {
+	if s.countChoiceBits(component) <= exactBits || len(component) <= 4 || s.isRankDeficient {
 		return solveParity(options, 0)
 	}
-	// The component is one long record. Its whole versions collide, and torn ones would by chance.
-	addAssignment := func(assignment []int) {
+	// Without a collision of all pieces, inner has them all.
+	inner := s.listInnerPieces(component)
+	if s.countChoiceBits(inner) > exactRank {
+		return solveParity(options, 0)
+	}
+	// The component is one long record. Its whole versions collide, with any change of inner that cancels. Torn ones would by chance.
+	isComplete = true
+	addAssignment := func(version []int) {
 		var parity uint32
-		for index, variant := range assignment {
-			if variant == unknownVariant {
+		var innerOptions [][]uint32
+		for index, variant := range version {
+			switch {
+			case slices.Contains(inner, component[index]):
+				innerOptions = append(innerOptions, options[index])
+			case variant == unknownVariant:
 				return
+			default:
+				parity ^= options[index][variant]
 			}
-			parity ^= s.differences[component[index]][variant]
 		}
-		if parity == 0 && !slices.ContainsFunc(assignments, func(other []int) bool { return slices.Equal(other, assignment) }) {
-			assignments = append(assignments, assignment)
+		solutions, isSolved := solveParity(innerOptions, parity)
+		isComplete = isComplete && isSolved
+		for _, solution := range solutions {
+			assignment := slices.Clone(version)
+			for index, piece := range inner {
+				assignment[slices.Index(component, piece)] = solution[index]
+			}
+			if !slices.ContainsFunc(assignments, func(other []int) bool { return slices.Equal(other, assignment) }) {
+				assignments = append(assignments, assignment)
+			}
 		}
 	}
 	for _, variants := range append([][]int{s.ownVariants}, s.comparedVersions...) {
@@ -295,5 +311,24 @@ func (s *collisionSearch) solveComponent(component []int) (assignments [][]int, 
 			addAssignment(run.variants)
 		}
 	}
-	return assignments, true
+	return assignments, isComplete
+}
+
+// listInnerPieces returns the pieces of those collisions in component that have only some of its pieces, in ascending order.
+func (s *collisionSearch) listInnerPieces(component []int) (inner []int) {
+	for _, pieces := range s.collisions {
+		if len(pieces) < len(component) && s.findRoot(pieces[0]) == s.findRoot(component[0]) {
+			inner = append(inner, pieces...)
+		}
+	}
+	slices.Sort(inner)
+	return slices.Compact(inner)
+}
+
+// countChoiceBits returns the number of bits that select a variant of each of pieces.
+func (s *collisionSearch) countChoiceBits(pieces []int) (count int) {
+	for _, piece := range pieces {
+		count += bits.Len(uint(len(s.differences[piece]) - 1))
+	}
+	return count
 }

@@ -13,6 +13,10 @@ const (
 	recordSearchLength = 1 << 18
 	// equalTrailerLength is the number of last bytes in which the trailers of two versions may agree.
 	equalTrailerLength = 2
+	// unchangedLength is the number of equal bytes from which two versions have a boundary between their differences.
+	unchangedLength = 3
+	// boundaryLimit is the number of boundaries of one kind up to which the runs at them are too few to cancel by chance.
+	boundaryLimit = 64
 )
 
 // SetRegistry makes the checksums that the writers have computed evidence of records, whatever the encoding of their trailers.
@@ -40,6 +44,36 @@ func (s *collisionSearch) isRecord(run runVersion, gapStart int) bool {
 		}
 	}
 	return false
+}
+
+// hasRareBoundary reports whether the sectors from run[0] to before run[1] in version begin or end at unchanged bytes, or where a write
+// does, and version has few such boundaries. That shows a record whatever the encoding of its trailer. run lies at no margin.
+func (s *collisionSearch) hasRareBoundary(version runVersion, run [2]int) bool {
+	// An element of unchanged or written is the index in version of the sector after a boundary.
+	var unchanged, written []int
+	isWriteBoundary := map[int]bool{}
+	for index, change := range s.sectors.history {
+		if index == 0 || change.Time != s.sectors.history[index-1].Time {
+			isWriteBoundary[change.Piece] = true
+		}
+		if index+1 == len(s.sectors.history) || change.Time != s.sectors.history[index+1].Time {
+			isWriteBoundary[change.Piece+1] = true
+		}
+	}
+	previousEnd := 0
+	for index, sector := range version.sectors {
+		start, end := s.findDifference(sector, version.variants[index])
+		if start-previousEnd >= unchangedLength {
+			unchanged = append(unchanged, index)
+		}
+		if previousEnd = end; isWriteBoundary[sector] {
+			written = append(written, index)
+		}
+	}
+	return slices.ContainsFunc([][]int{unchanged, written}, func(boundaries []int) bool {
+		hasStart, hasEnd := slices.Contains(boundaries, run[0]), slices.Contains(boundaries, run[1])
+		return (hasStart || hasEnd) && len(boundaries) <= boundaryLimit || hasStart && hasEnd && len(boundaries) <= distanceLimit
+	})
 }
 
 // hasComputedRecord reports whether a writer has computed the CRC of the preimage from a position between earliest and latest to end.

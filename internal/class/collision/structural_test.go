@@ -2,6 +2,7 @@ package collision
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"slices"
@@ -10,9 +11,13 @@ import (
 
 	"lakemoor.example/crashcut/sdk/checksum"
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
-var historyCount = flag.Uint64("histories", 300, "number of random histories whose swaps of records are enumerated")
+var (
+	historyCount     = flag.Uint64("histories", 300, "number of random histories whose swaps of records are enumerated")
+	firstHistorySeed = flag.Uint64("first-history-seed", 0, "seed of the first of them")
+)
 
 // writtenFile builds the pieces and the history of a file of fixed length.
 type writtenFile struct {
@@ -79,9 +84,72 @@ func TestLongRecordBetweenOtherChangesCollides(t *testing.T) {
 	}
 }
 
+// The record has 1,500 sectors between 900 others on each side, and nothing has computed its CRC.
+func TestLongRecordWithAMaskedCRCCollides(t *testing.T) {
+	const marginLength, recordLength = 900 * pieceLength, 1500 * pieceLength
+	for name, test := range map[string]struct {
+		header, padding string
+		writeLengths    []int
+	}{
+		"header":      {header: "MAGI"},
+		"padding":     {padding: "\x00\x00\x00\x00"},
+		"own write":   {writeLengths: []int{marginLength, recordLength}},
+		"own writes":  {writeLengths: slices.Repeat([]int{10 * pieceLength}, 329)},
+		"no boundary": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(8, 8))
+			var versions [2]string
+			for index := range versions {
+				body := test.header + generateData(random, recordLength-len(test.header+test.padding)-crcLength)
+				record := string(binary.LittleEndian.AppendUint32([]byte(body), checksum.CRC32C.ComputeSum(body).GetCRC()^0xa282ead8))
+				versions[index] = generateData(random, marginLength) + record + test.padding + generateData(random, marginLength)
+			}
+			f, offset := newWrittenFile(versions[0]), 0
+			for _, length := range test.writeLengths {
+				f.writeData(offset, versions[1][offset:][:length])
+				offset += length
+			}
+			f.writeData(offset, versions[1][offset:])
+			var violation error
+			swapped := versions[1][:marginLength] + versions[0][marginLength:][:recordLength] + versions[1][marginLength+recordLength:]
+			if !isMatched(t, f.buildMixtures(checksum.CRC32C), versions[1], swapped) {
+				violation = errors.New("the swap of the record is not found")
+			}
+			if name == "no boundary" {
+				testutil.ExpectKnownBug(t, "a masked CRC does not show the swap of a long record without a boundary", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
+		})
+	}
+}
+
+func TestLongRecordCollidesTogetherWithAShortOneInsideIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	const start, end = 30 * pieceLength, 33 * pieceLength
+	var versions [2]string
+	for index := range versions {
+		inner := appendCRC(checksum.CRC32, generateData(random, end-start-crcLength))
+		versions[index] = appendCRC(checksum.CRC32, generateData(random, start)+inner+generateData(random, start-crcLength))
+	}
+	m := newOverwrite(checksum.CRC32, versions[:]...)
+	for _, outer := range versions {
+		for index, inner := range versions {
+			if !isMatched(t, m, versions[1], outer[:start]+inner[start:end]+outer[end:]) {
+				t.Errorf("a mixture with version %d of the inner record is not found", index)
+			}
+		}
+	}
+}
+
 // The files have a header, records and an index. Each step rewrites the records in writes of any length and order.
 func TestEverySwapOfRecordsInTheHistoryCollides(t *testing.T) {
-	for seed := range *historyCount {
+	seeds := []uint64{1150} // Three of its sectors cancel by chance.
+	for index := range *historyCount {
+		seeds = append(seeds, *firstHistorySeed+index)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 6))
 		algorithm := []checksum.Algorithm{checksum.CRC32, checksum.CRC32C}[random.IntN(2)]
 		marginLength, recordLength, recordCount := pieceLength*(9+random.IntN(8)), pieceLength*(24+random.IntN(60)), 1+random.IntN(2)

@@ -1,0 +1,13 @@
+# The swap of a long record with a masked CRC passed
+
+- **Found by:** review of the fix of the structural collisions, and seed 1150 of `TestEverySwapOfRecordsInTheHistoryCollides`.
+- **Symptom:** among over 2,048 changed sectors, a record of over 1,024 needed a plain trailer, or a CRC that a script had computed. A Go program has
+  neither. A long record was also undecided if three of its sectors cancelled by chance, which one of 5,000 histories had.
+- **Cause:** a long run counts only with evidence, and the trailer was the only evidence. Any smaller collision in a record called for the exact solver.
+- **Fix:** `hasRareBoundary` accepts a run with one end among at most 64 boundaries, or both among 1,024. A boundary is three unchanged bytes, or the start or end
+  of a write. `solveComponent` solves a few inner sectors exactly for each whole version of the record.
+- **Still open, and why:** a record of whole sectors without unchanged bytes, in the middle of a write, or among more boundaries. Any run that cancels by chance is
+  such a record, for the mask that its last four bytes determine, so no trace tells them apart. Accepting or refusing every long run hits about 3% of the correct
+  files of 64 MiB, and 40% of those of 256 MiB.
+- **Cost:** at most 128 more sets per sector, beside 1,024, so up to an eighth more real chance collisions.
+- **Test:** `TestLongRecordWithAMaskedCRCCollides`, `TestLongRecordCollidesTogetherWithAShortOneInsideIt`.
