@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -73,9 +72,7 @@ def check(io):
     for rank in range(ranks):
         io.expect("/rank%d/step" % rank, 0, "4")
 `)
-	var violation error
 	if len(titles) != 1 {
-		violation = fmt.Errorf("the findings are %q, expected one", titles)
+		t.Errorf("the findings are %q, expected one", titles)
 	}
-	testutil.ExpectKnownBug(t, "one unsynced write of restart has two findings", violation)
 }

@@ -164,18 +164,21 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 // identifyCall returns the identity of the mistake that role and the site of call describe.
 func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, call *trace.Call) identity {
 	source := sourcetext.ParseWorkload(t.Workload)
-	call = findCanonicalCall(t, call)
+	var writeAfterTruncation *trace.Call
 	if role == unsyncedRole {
-		call = findCanonicalCall(t, findFirstUnsyncedCall(t, call))
+		first := findFirstUnsyncedCall(t, findCanonicalCall(t, call))
+		writeAfterTruncation = cmp.Or(findWriteAfterTruncation(t, call), findWriteAfterTruncation(t, first))
+		call = first
 	}
+	call = findCanonicalCall(t, call)
 	frames := t.Sites[call.Site].ListFrames()
-	siteCount, equalSiteCount := countEarlierSites(t, call)
-	formerPosition, position := fmt.Sprint(siteCount), fmt.Sprint(equalSiteCount)
+	_, equalSiteCount := countEarlierSites(t, call)
+	position := fmt.Sprint(equalSiteCount)
 	if equalSiteCount > 0 {
-		position += " equal" // The number alone can be the formerPosition of another line, and so give its ID.
+		position += " equal" // The number alone can be the siteCount of another line, and so give its ID.
 	}
-	describeSite := func(frames []trace.Site, position string) []string {
-		fields := []string{string(role), call.Name}
+	describeSite := func(name string, frames []trace.Site, position string) []string {
+		fields := []string{string(role), name}
 		for _, frame := range frames {
 			fields = append(fields, frame.Function, strings.Join(source.ListIdentifiers(frame.File, frame.Line), " "))
 		}
@@ -201,11 +204,31 @@ func identifyCall(t *trace.Trace, o ordering, prefix []string, role faultRole, c
 	if enclosing[len(enclosing)-1].File == t.Workload.Main {
 		program = strings.Join(source.ListReachableIdentifiers("check"), " ")
 	}
+	// The first crash decides whether a create of a restart truncates, so the site of both cases is that of the write.
+	siteCall := findCanonicalCall(t, cmp.Or(writeAfterTruncation, call))
+	siteCount, _ := countEarlierSites(t, siteCall)
 	return identity{
-		id:      hashFields(describeSite(frames, position), context, listPathPatterns(t, faulty, getPattern)),
-		causeID: hashFields(describeSite(enclosing, position), []string{offset, program}),
-		siteID:  hashFields(describeSite(frames, formerPosition)),
+		id:      hashFields(describeSite(call.Name, frames, position), context, listPathPatterns(t, faulty, getPattern)),
+		causeID: hashFields(describeSite(call.Name, enclosing, position), []string{offset, program}),
+		siteID:  hashFields(describeSite(siteCall.Name, t.Sites[siteCall.Site].ListFrames(), fmt.Sprint(siteCount))),
 	}
+}
+
+// findWriteAfterTruncation returns nil unless call is the create of an existing file, whose next change by that rank needs the same sync.
+func findWriteAfterTruncation(t *trace.Trace, call *trace.Call) *trace.Call {
+	if call.Name != "create" || call.Created {
+		return nil
+	}
+	for index := range t.Calls {
+		switch other := &t.Calls[index]; {
+		case other.Rank != call.Rank || other.Parent != trace.None || other.Begin <= call.Begin:
+		case other.Name == "barrier" || other.Name == "mark" || isSyncOf(other, call):
+			return nil
+		case other.FileID == call.FileID && other.Name != "create" && GetSyncName(other) == GetSyncName(call):
+			return other
+		}
+	}
+	return nil
 }
 
 // countEnclosingFrames returns the number of frames from the innermost to the first whose function makes both calls of o.
