@@ -34,7 +34,7 @@ type RestoreSummary struct {
 	OmittedJobCount int
 	// UnreadableLedgers has the error of each source of which only the blobs were read.
 	UnreadableLedgers []error
-	// MayLackJobs means that one of those may have been the only one with an acknowledged job.
+	// MayLackJobs means that one of those, or a ledger that was not refilled after its loss, may have been the only one with an acknowledged job.
 	MayLackJobs bool
 	// LaterStore, unless empty, is a blob directory that has seen a later revision than any ledger has.
 	LaterStore string
@@ -73,7 +73,7 @@ func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary,
 		}
 		summary.Summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
 		summary.OmittedJobCount, summary.UnreadableLedgers = sources.countOmittedJobs(latest), sources.ledgerErrors
-		summary.MayLackJobs = len(sources.ledgerErrors) > 0 && config.LedgerSource == "" && !sources.hasMajority()
+		summary.MayLackJobs = sources.countLostLedgers() > 0 && config.LedgerSource == "" && !sources.hasMajority()
 		if config.LedgerSource == "" {
 			summary.LaterStore = sources.findLaterStore(latest)
 		}

@@ -21,7 +21,9 @@ type sourceSet struct {
 	ledgerErrors []error
 	// intactMembers has the owner of each coordinator's ledger that is not being refilled.
 	intactMembers map[slotOccupant]bool
-	clusterID     string
+	// emptiedCount is the number of the other coordinators' ledgers, each of which has replaced a lost one.
+	emptiedCount int
+	clusterID    string
 }
 
 // slotOccupant identifies the last process that wrote a ledger. Two disks of one member differ only in Incarnation and Nonce.
@@ -73,6 +75,8 @@ func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) err
 	}
 	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied && state.Slot < len(state.Members) { // A backup has no members.
 		s.intactMembers[slotOccupant{state.Slot, state.Members[state.Slot]}] = true
+	} else if state.Origin == replication.Emptied && (state.ClusterID != "" || len(state.Members) == 0) { // Earlier formats have no origin.
+		s.emptiedCount++
 	}
 	return nil
 }
@@ -91,8 +95,11 @@ func (s *sourceSet) selectLedger(ledgerSource string) (LedgerCopy, error) {
 	return latest, nil
 }
 
+// countLostLedgers counts those that are damaged, removed or not yet refilled.
+func (s *sourceSet) countLostLedgers() int { return len(s.ledgerErrors) + s.emptiedCount }
+
 // hasMajority reports whether the intact ledgers include one with each committed entry. Only the latest known
-// occupant of each slot counts, because a replaced machine or disk is in none of the later quorums. If ledgerErrors
+// occupant of each slot counts, because a replaced machine or disk is in none of the later quorums. If the lost ledgers
 // can be those of a majority, then an intact ledger may be an outdated copy of a damaged one.
 func (s *sourceSet) hasMajority() bool {
 	occupants := map[int]replication.Member{}
@@ -109,7 +116,7 @@ func (s *sourceSet) hasMajority() bool {
 			intactCount++
 		}
 	}
-	return intactCount > len(occupants)/2 && len(s.ledgerErrors) <= len(occupants)/2
+	return intactCount > len(occupants)/2 && s.countLostLedgers() <= len(occupants)/2
 }
 
 // findLaterStore returns a blob directory that has recorded a later revision than selected has, or the empty string. Only an

@@ -122,3 +122,27 @@ func TestStoreWithALaterRevisionShowsAnOutdatedCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrefilledLedgersCountAsLost(t *testing.T) {
+	members := replication.NewFounders([]string{"a:1", "b:1", "c:1"})
+	var intact, emptied []string
+	for slot := range members {
+		intact = append(intact, writeSourceDirectory(t, slot, members, replication.Established))
+		emptied = append(emptied, writeSourceDirectory(t, slot, members, replication.Emptied))
+	}
+	for name, test := range map[string]struct {
+		directories []string
+		expected    bool
+	}{
+		"two emptied":              {[]string{intact[0], emptied[1], emptied[2]}, true},
+		"one emptied, one omitted": {[]string{intact[0], emptied[1]}, true},
+		"one emptied":              {[]string{intact[0], intact[1], emptied[2]}, false},
+		"backup":                   {[]string{writeSourceDirectory(t, 0, nil, replication.Founding)}, false},
+	} {
+		config := RestoreConfig{SourceDirectories: test.directories, OutputDirectory: filepath.Join(t.TempDir(), "restored")}
+		config.Authority = testutil.RequireValue(credentials.NewAuthority([]string{"d:1"}))(t)
+		if summary := testutil.RequireValue(Restore(t.Context(), config))(t); summary.MayLackJobs != test.expected {
+			t.Errorf("%s: MayLackJobs is %t, expected %t", name, summary.MayLackJobs, test.expected)
+		}
+	}
+}
