@@ -31,7 +31,8 @@ func (c *Credential) NewServerTLS() *tls.Config {
 		return &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			Certificates:                []tls.Certificate{keys.keyPair},
-			ClientAuth:                  tls.RequireAndVerifyClientCert,
+			ClientAuth:                  tls.RequireAnyClientCert, // VerifyConnection replaces the default verification.
+			VerifyConnection:            c.verifyClient,
 			ClientCAs:                   keys.rootPool,
 			DynamicRecordSizingDisabled: true, // Small records cost a packet each.
 			NextProtos:                  []string{"h2", "http/1.1"},

@@ -71,12 +71,12 @@ func GetServerIdentity(connection *tls.ConnectionState) (Identity, error) {
 	return parseIdentity(connection.PeerCertificates[0])
 }
 
-// GetPeerIdentity returns the identity in the verified client certificate of request.
+// GetPeerIdentity returns the identity in the client certificate of request, whose server must use NewServerTLS.
 func GetPeerIdentity(request *http.Request) (Identity, error) {
-	if request.TLS == nil || len(request.TLS.VerifiedChains) == 0 {
+	if request.TLS == nil || len(request.TLS.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the request has no verified client certificate")
 	}
-	return parseIdentity(request.TLS.VerifiedChains[0][0])
+	return parseIdentity(request.TLS.PeerCertificates[0])
 }
 
 // RequireRole passes a request to next only if its client certificate has one of the roles.

@@ -65,7 +65,19 @@ func (c *Credential) getClientCertificate(*tls.CertificateRequestInfo) (*tls.Cer
 
 // verifyServer is the verification of package tls, with the present roots instead of a fixed Config.RootCAs.
 func (c *Credential) verifyServer(connection tls.ConnectionState, role Role) error {
-	options := x509.VerifyOptions{Roots: c.getKeys().rootPool, DNSName: role.getServerName()}
+	return c.verifyPeer(connection, x509.VerifyOptions{DNSName: role.getServerName()})
+}
+
+func (c *Credential) verifyClient(connection tls.ConnectionState) error {
+	return c.verifyPeer(connection, x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+}
+
+// verifyPeer accepts a certificate before its start. None is issued for the future, so this machine's clock is then behind.
+func (c *Credential) verifyPeer(connection tls.ConnectionState, options x509.VerifyOptions) error {
+	options.Roots, options.CurrentTime = c.getKeys().rootPool, time.Now()
+	if start := connection.PeerCertificates[0].NotBefore; options.CurrentTime.Before(start) {
+		options.CurrentTime = start
+	}
 	if _, err := connection.PeerCertificates[0].Verify(options); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: connection.PeerCertificates, Err: err}
 	}
@@ -74,7 +86,7 @@ func (c *Credential) verifyServer(connection tls.ConnectionState, role Role) err
 
 // IsClientValid reports whether the certificate that a handshake has verified is still unexpired and of a trusted root.
 func (c *Credential) IsClientValid(connection *tls.ConnectionState) bool {
-	return slices.ContainsFunc(connection.VerifiedChains, func(chain []*x509.Certificate) bool {
-		return !time.Now().After(chain[0].NotAfter) && slices.ContainsFunc(c.getKeys().roots, chain[len(chain)-1].Equal)
-	})
+	leaf := connection.PeerCertificates[0]
+	return !time.Now().After(leaf.NotAfter) &&
+		slices.ContainsFunc(c.getKeys().roots, func(root *x509.Certificate) bool { return slices.Equal(root.SubjectKeyId, leaf.AuthorityKeyId) })
 }
