@@ -79,10 +79,14 @@ func (s *Scheduler) preemptForInteractiveClass() {
 	}
 	entitlement := s.root.getEntitlement()
 	waitingUnits := claimant.appendReadyUnits(nil, entitlement-claimant.leaseCount)
-	surplus := s.listSurplusLeases(&s.root, s.listLeases(api.BusyHeartbeatInterval), s.root.leaseCount-entitlement)
-	slices.Reverse(surplus)
+	overdue, surplusByEngine := s.listLeases(api.BusyHeartbeatInterval), map[string][]*lease{}
+	for engine := range s.engineCounts {
+		_, leaseCount := s.countEngineLeases(&s.root, engine)
+		surplusByEngine[engine] = s.listSurplusLeases(&s.root, selectEngineLeases(overdue, engine), max(1, leaseCount-max(1, leaseCount/2)))
+		slices.Reverse(surplusByEngine[engine])
+	}
 	for _, waiting := range waitingUnits[min(owner.preemptedCount, len(waitingUnits)):] {
-		isEligible := s.newEligibilityTest(waiting)
+		isEligible, surplus := s.newEligibilityTest(waiting), surplusByEngine[waiting.job.record.EngineVersion]
 		if index := slices.IndexFunc(surplus, func(l *lease) bool {
 			return !l.isPreempted && l.worker.hasEngine(waiting.job) && isEligible(l.worker)
 		}); index >= 0 && owner.leaseCount-owner.preemptedCount > 1 {
@@ -147,6 +151,17 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease, turn time
 // selectVictim returns the lease that yields its slot to the unit waiting of the share claimant, or nil.
 func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int, turn time.Duration) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
+	leaseCount := parent.leaseCount
+	if engine := waiting.job.record.EngineVersion; s.engineCounts[engine] < len(s.workers) {
+		var countsByChild map[*share]int
+		countsByChild, leaseCount = s.countEngineLeases(parent, engine)
+		claimantCount := countsByChild[claimant]
+		delete(countsByChild, claimant)
+		overdue, entitlement = selectEngineLeases(overdue, engine), max(1, leaseCount/(len(countsByChild)+1))
+		if claimantCount >= entitlement {
+			return nil
+		}
+	}
 	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
 		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
@@ -161,7 +176,7 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 	victim := findLease(entitlement, 0)
 	// With more classes or developers than slots they take turns. That needs a preemption only if no unit is about to finish,
 	// and it would only waste work among developers whose units are similarly long.
-	if victim == nil && (parent == &s.root || parent.parent == &s.root) && entitlement == 1 && len(overdue) == parent.leaseCount &&
+	if victim == nil && (parent == &s.root || parent.parent == &s.root) && entitlement == 1 && len(overdue) == leaseCount &&
 		s.now-claimant.satisfiedAt >= turn {
 		return findLease(0, 3*claimant.unitDuration)
 	}
