@@ -64,11 +64,16 @@ func (c *connection) followJobs(ctx context.Context, output *reporter, origin jo
 	err := c.WaitForJobs(output.runContext, jobIDs, observe)
 	if cause := context.Cause(output.runContext); err != nil && errors.Is(cause, errStopped) {
 		var list api.JobList
-		if list, err = c.Stop(ctx, api.JobSelection{JobIDs: jobIDs}, cause.Error()); err == nil {
+		list, err = c.Stop(ctx, api.JobSelection{JobIDs: jobIDs}, cause.Error())
+		if api.HasCode(err, api.Forbidden) {
+			list, err = c.stopOwnJobs(ctx, jobIDs, cause.Error())
+		}
+		if err == nil {
 			for _, current := range list.Jobs {
 				observe(current)
 			}
 			c.printNextCommand(output, report.Incomplete, "to continue the stopped jobs: crashcut resume")
+			c.printNextCommand(output, "", "the jobs of other developers keep running. To follow them again: crashcut wait")
 		}
 	}
 	if err != nil {
@@ -78,6 +83,25 @@ func (c *connection) followJobs(ctx context.Context, output *reporter, origin jo
 		return withExitStatus(exitIncomplete, nil)
 	}
 	return err
+}
+
+// stopOwnJobs stops those of jobIDs that belong to the caller, and returns the present state of all.
+func (c *connection) stopOwnJobs(ctx context.Context, jobIDs []string, reason string) (api.JobList, error) {
+	query := api.JobQuery{JobSelection: api.JobSelection{JobIDs: jobIDs}}
+	list, err := c.GetJobs(ctx, query)
+	var ownIDs []string
+	for _, current := range list.Jobs {
+		if current.Developer == c.Credential.GetIdentity().Name {
+			ownIDs = append(ownIDs, current.Report.JobID)
+		}
+	}
+	if len(ownIDs) == 0 {
+		return list, err
+	}
+	if _, err := c.Stop(ctx, api.JobSelection{JobIDs: ownIDs}, reason); err != nil {
+		return list, err
+	}
+	return c.GetJobs(ctx, query)
 }
 
 // printNextCommand prints prefix and the arguments that select the jobs with the given status, or
