@@ -22,6 +22,8 @@ type manifestBuilder struct {
 	workingDirectory, root, contract string
 	// formerEntries follow Entries as far as the manifest has room.
 	formerEntries []api.Entry
+	// argumentEntries has one entry per argument or suite. Each repetition of the command replaces them.
+	argumentEntries []api.Entry
 }
 
 func newManifestBuilder(ctx context.Context, preparer input.Preparer, root string, arguments []string) (*manifestBuilder, error) {
@@ -89,9 +91,17 @@ func (b *manifestBuilder) addPath(path string, failure error, inputs inputFlags)
 	}
 }
 
-// addArguments adds the entries for all that the arguments name besides their sourceCount sources. If the manifest
-// would be too large, it rejects each argument instead, and returns that error.
-func (b *manifestBuilder) addArguments(arguments []string, sourceCount int, failures []error, inputs inputFlags) error {
+// addArguments adds the entries for all that the arguments name besides their sources. It returns an error if
+// the manifest is too large.
+func (b *manifestBuilder) addArguments(arguments []string, sources []input.Source, failures []error, inputs inputFlags) error {
+	for _, argument := range arguments {
+		b.argumentEntries = append(b.argumentEntries, b.newEntry(input.Source{Path: argument, Seed: inputs.seed}, nil))
+	}
+	for _, source := range sources {
+		if source.Suite != "" {
+			b.argumentEntries = append(b.argumentEntries, b.newEntry(source, nil))
+		}
+	}
 	for _, path := range input.ListDirectoriesAndModules(arguments) {
 		b.addPath(path, nil, inputs)
 	}
@@ -99,14 +109,30 @@ func (b *manifestBuilder) addArguments(arguments []string, sourceCount int, fail
 		invalid, _ := errors.AsType[input.SourceError](err)
 		b.addPath(invalid.Path, err, inputs)
 	}
-	if sourceCount+len(b.Entries) <= api.MaximumManifestSize {
+	if len(sources)+len(b.Entries) <= api.MaximumManifestSize {
 		return nil
 	}
-	err := fmt.Errorf("a submit with --batch takes at most %d inputs, directories and modules, got %d",
-		api.MaximumManifestSize, sourceCount+len(b.Entries))
-	b.Entries = nil
-	for _, argument := range arguments[:min(len(arguments), api.MaximumManifestSize)] {
-		b.Entries = append(b.Entries, b.newEntry(input.Source{Path: argument, Seed: inputs.seed}, err))
+	return fmt.Errorf("a submit with --batch takes at most %d inputs, directories and modules, got %d",
+		api.MaximumManifestSize, len(sources)+len(b.Entries))
+}
+
+// isDefiniteRefusal reports whether err means that a manifest was not committed, and that a smaller one may be.
+func isDefiniteRefusal(err error) bool {
+	return api.HasCode(err, api.Refused) || api.HasCode(err, api.Invalid)
+}
+
+// commitRejections takes the place of a manifest that cause has prevented, so that batch does not pass without it. It rejects
+// each argument, or if that is refused too, the first.
+func (b *manifestBuilder) commitRejections(ctx context.Context, submitter *submit.Submitter, batch string, cause error) error {
+	entries := b.argumentEntries[:min(len(b.argumentEntries), api.MaximumManifestSize)]
+	for index := range entries {
+		entries[index].Path = entries[index].Path[:min(len(entries[index].Path), api.MaximumPathLength)]
+		entries[index].Error = fmt.Sprintf("%.200s", cause)
+	}
+	_, err := submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries})
+	if isDefiniteRefusal(err) && len(entries) > 1 {
+		entries[0].Error = fmt.Sprintf("submit it again with the %d other arguments of its command: %.200s", len(entries)-1, cause)
+		_, err = submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries[:1]})
 	}
 	return err
 }

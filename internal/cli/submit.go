@@ -63,8 +63,8 @@ func newSubmitCommand() *cobra.Command {
 					if s.manifest, err = newManifestBuilder(command.Context(), s.preparer, root, arguments); err != nil {
 						return err
 					}
-					if sizeError := s.manifest.addArguments(arguments, len(sources), failures, inputs); sizeError != nil {
-						_, err := s.SubmitManifest(command.Context(), batch, s.manifest.Manifest)
+					if sizeError := s.manifest.addArguments(arguments, sources, failures, inputs); sizeError != nil {
+						err := s.manifest.commitRejections(command.Context(), s.Submitter, batch, sizeError)
 						return withExitStatus(exitBadInput, errors.Join(sizeError, err))
 					}
 				}
@@ -224,6 +224,9 @@ func (s *sourceSubmitter) commitManifest(ctx context.Context, jobs []submit.Job,
 	results, err := s.SubmitManifest(commitContext, s.batch, s.manifest.Manifest)
 	if err != nil {
 		s.output.addErrors(fmt.Errorf("the batch %q may lack this submission: %w", s.batch, err))
+		if isDefiniteRefusal(err) && s.manifest.commitRejections(commitContext, s.Submitter, s.batch, err) != nil {
+			fmt.Fprintf(s.output, "crashcut: the batch %q has no record of this refusal, and can pass without these inputs\n", s.batch)
+		}
 		for _, index := range indexes {
 			s.reportFailure(index, err)
 		}

@@ -35,7 +35,9 @@ func (c *Client) Submit(ctx context.Context, batch string, submissions []api.Sub
 // SubmitRequest is Submit in one commit. It sets the fields of request that describe the client and the call.
 func (c *Client) SubmitRequest(ctx context.Context, request api.SubmitRequest) ([]api.SubmitResult, error) {
 	request.RequestKey, request.Session = rand.Text(), c.session
-	request.EngineVersion, request.JobAttributes = version.Engine, c.JobAttributes
+	if request.EngineVersion = version.Engine; len(request.Submissions) > 0 { // Invalid attributes must not prevent a rejection.
+		request.JobAttributes = c.JobAttributes
+	}
 	response, err := callMethod(ctx, c, api.Submit, request, 0)
 	if err == nil && len(response.Results) != len(request.Submissions) {
 		err = api.NewError(api.Unavailable, "the coordinator answered %d of %d submissions",

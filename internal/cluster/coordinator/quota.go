@@ -19,6 +19,8 @@ const (
 	// measurementLifetime is how long a refusal may rest on one measurement, although retention has freed space.
 	measurementLifetime = 5 * time.Second
 	quotaRetryDelay     = time.Hour
+	// A manifest of one small entry may fill rejectionPercentage of the limits, so that a batch can record a refusal.
+	maximumRejectionBytes, rejectionPercentage = 8 << 10, 125
 )
 
 // ledgerQuota bounds the bytes of the ledger, which every coordinator has in memory. A measurement encodes the whole ledger,
@@ -71,7 +73,11 @@ func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (r
 		return nil, nil
 	}
 	refusal = &api.Error{Code: api.Refused, Message: err.Error(), RetryAfter: quotaRetryDelay}
-	if s.reserveBytes(developer, requestBytes+int64(len(request.Submissions)*len(refusal.Message)), 100) != nil {
+	percentage := int64(100)
+	if len(request.Submissions) == 0 && len(request.Entries) == 1 && requestBytes <= maximumRejectionBytes {
+		percentage = rejectionPercentage
+	}
+	if s.reserveBytes(developer, requestBytes+int64(len(request.Submissions)*len(refusal.Message)), percentage) != nil {
 		return nil, refusal
 	}
 	return refusal, nil
