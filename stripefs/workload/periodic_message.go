@@ -13,7 +13,17 @@ import (
 // hidePeriodicTests replaces the test of each periodic message in a function by 1, and returns the tests.
 func hidePeriodicTests(file *syntax.File) map[*syntax.IfStmt]syntax.Expr {
 	tests := map[*syntax.IfStmt]syntax.Expr{}
-	hideTests := func(node syntax.Node) bool {
+	visitCountedStatements(file, func(statement syntax.Stmt, counter string) {
+		if branch, isBranch := statement.(*syntax.IfStmt); isBranch && isPeriodicMessage(branch, counter) {
+			tests[branch], branch.Cond = branch.Cond, newIntegerLiteral(branch.If, 1)
+		}
+	})
+	return tests
+}
+
+// visitCountedStatements calls visit for the result of listStatements of each loop with a counter in a function.
+func visitCountedStatements(file *syntax.File, visit func(statement syntax.Stmt, counter string)) {
+	visitLoop := func(node syntax.Node) bool {
 		var counter string
 		var body []syntax.Stmt
 		switch loop := node.(type) {
@@ -25,8 +35,8 @@ func hidePeriodicTests(file *syntax.File) map[*syntax.IfStmt]syntax.Expr {
 			counter, body = findIncrementedName(loop), loop.Body
 		}
 		for _, statement := range listStatements(body) {
-			if branch, isBranch := statement.(*syntax.IfStmt); isBranch && counter != "" && isPeriodicMessage(branch, counter) {
-				tests[branch], branch.Cond = branch.Cond, newIntegerLiteral(branch.If, 1)
+			if counter != "" {
+				visit(statement, counter)
 			}
 		}
 		return true
@@ -34,11 +44,10 @@ func hidePeriodicTests(file *syntax.File) map[*syntax.IfStmt]syntax.Expr {
 	syntax.Walk(file, func(node syntax.Node) bool {
 		_, isFunction := node.(*syntax.DefStmt)
 		if isFunction {
-			syntax.Walk(node, hideTests)
+			syntax.Walk(node, visitLoop)
 		}
 		return !isFunction
 	})
-	return tests
 }
 
 func isPeriodicMessage(branch *syntax.IfStmt, counter string) bool {

@@ -1,0 +1,9 @@
+ranks = 2
+FRAMES = ["|", "/", "-"]
+def run(io, rank):
+    if rank == 0:
+        return io.create("/ready")
+    count = 0
+    while not io.exists("/ready"):
+        count += 1
+        print("attempt %d %s" % (count, FRAMES[count % len(FRAMES)]))
