@@ -31,6 +31,9 @@ which it has continued before, or after as many attempts as in a further executi
 
 ## Consequences
 
-An error of one rank hides the timeouts of the others in that execution, since it may be their cause. An error that is possible only after a
-premature timeout counts as the report of that timeout, unless a later read or a variable of its condition has a race of its own, or a further
-execution that reverses an earlier race has the same timeout without the `fail`. So a loop that tests a stop flag still excuses the refused call that follows it, if another rank later makes that call succeed. `test/schedules/testdata/errors` has the scripts.
+An error of one rank hides the timeouts of the others in that execution, since it may be their cause.
+
+Whether the limit alone causes a `fail` is a question about two schedules, so the search answers it and no single execution: see
+bugs/schedules-tolerated-timeouts.md. A refused call after a loop whose `break` leads to the same call stays exempt, if the awaited change follows the one
+that the call needs. That script is a correct poll, whatever its flag is called. `test/schedules/testdata/errors` has the scripts, and
+`TestSearchFollowsTheRuleForTimeouts` the rule on all interleavings.

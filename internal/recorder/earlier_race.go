@@ -6,12 +6,12 @@ import (
 	"lakemoor.example/crashcut/internal/contract/schedule"
 )
 
-// A fail after a timeout may report a race from before the end of the loop. This file reverses such races in probes: the
-// error needs the race if the rank then has the same timeout, and no error.
+// A bounded search may lack the schedule in which a rank tolerates a timeout. This file looks for it in probes that reverse
+// one race each.
 
 // listRacingChanges returns, in ascending order, the changes that conflict with the observation of rank at index, apart from
-// those that precede the end of a wait before both that observation and candidate.
-func (e steppedExecution) listRacingChanges(rank *tracedRank, candidate *timeout, index int) (changes []int) {
+// those that precede the end of an earlier wait.
+func (e steppedExecution) listRacingChanges(rank *tracedRank, index int) (changes []int) {
 	for _, read := range e.listReads(rank.observations[index]) {
 		changes = append(changes, e.listConflicts(read)...)
 	}
@@ -21,7 +21,7 @@ func (e steppedExecution) listRacingChanges(rank *tracedRank, candidate *timeout
 	slices.Sort(changes)
 	// ordered has the reads of such waits and of the waits that happen before them, and lastOrdered the last change of each rank that one has seen.
 	var ordered []int
-	for _, observed := range rank.observations[:min(index, candidate.start)] {
+	for _, observed := range rank.observations[:index] {
 		if observed.isPolled {
 			ordered = append(ordered, e.listReads(observed)...)
 		}
@@ -64,27 +64,19 @@ func (e steppedExecution) listFirstSteps(steps []int) []int {
 // reversal is a schedule in which the rank at reader pauses before pauseStep until each other rank has made its changes before endStep.
 type reversal struct{ reader, pauseStep, endStep int }
 
-// listReversals returns the schedules that move an observation of rank, which is no attempt of candidate, past the nearest or
-// past all of the changes on one side that race with it. limits has, by rank, the first step that would end the loop.
+// listReversals returns the schedules that move an observation before the error of rank, which is no attempt to end a loop, past
+// the nearest or past all of the changes on one side that race with it. limits has, by rank, the first step that would end the
+// loop of candidate, which no reversal moves before that end.
 func (e steppedExecution) listReversals(rank *tracedRank, candidate *timeout, limits []int) (reversals []reversal) {
-	for index, observed := range rank.observations[:candidate.end] {
-		_, isIndecisive := slices.BinarySearch(candidate.indecisive, index)
-		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
-		if observed.isPolled || isAttempt || index >= candidate.start && !isIndecisive {
+	loopEnd, lastStep := rank.observations[candidate.end-1].steps[0], rank.observations[len(rank.observations)-1].steps[0]
+	for _, reader := range e.ranks {
+		if reader != rank && !slices.ContainsFunc(rank.observations, func(observed observation) bool { return !observed.isPolled }) {
 			continue
 		}
-		changes := slices.DeleteFunc(e.listRacingChanges(rank, candidate, index), func(change int) bool { return change >= limits[e.steps[change].Rank] })
-		reversals = appendReversals(reversals, rank.index, observed.steps[0], changes)
-	}
-	// The race of another rank in an earlier phase can decide what rank reads after the loop.
-	if !slices.ContainsFunc(rank.observations[candidate.end:], e.isRaceFree) {
-		return reversals
-	}
-	phase := e.steps[rank.observations[candidate.start].steps[0]].Phase
-	for _, other := range e.ranks {
-		for index, observed := range other.observations {
-			if other != rank && !observed.isPolled && len(e.listReads(observed)) > 0 && e.steps[observed.steps[0]].Phase < phase {
-				reversals = appendReversals(reversals, other.index, observed.steps[0], e.listRacingChanges(other, &timeout{start: index}, index))
+		for index, observed := range reader.observations {
+			if read := observed.steps[0]; !observed.isPolled && read <= lastStep {
+				endsLoop := func(change int) bool { return read <= loopEnd && change >= limits[e.steps[change].Rank] }
+				reversals = appendReversals(reversals, reader.index, read, slices.DeleteFunc(e.listRacingChanges(reader, index), endsLoop))
 			}
 		}
 	}
@@ -109,55 +101,64 @@ func appendReversals(reversals []reversal, reader, read int, changes []int) []re
 	return reversals
 }
 
-// isRaceFree reports whether no change of another rank in the phase of observed conflicts with it.
-func (e steppedExecution) isRaceFree(observed observation) bool {
-	return !slices.ContainsFunc(e.listReads(observed), func(read int) bool { return len(e.listConflicts(read)) > 0 })
-}
-
-// needsEarlierRace reports whether rank, which has called fail after candidate, has the same timeout without an error if one
-// of its races before the end of that loop has another result.
-func (e steppedExecution) needsEarlierRace(rank *tracedRank, candidate *timeout, runProbe probeFunction) (bool, error) {
-	if _, isExplicit := rank.classifyError(); !isExplicit || candidate.failsAtLimit {
+// isToleratedInReversal reports whether rank, which has called fail after candidate, tolerates a timeout with one of ids in a
+// reversal. If no limit of the loop is known, the other ranks also run before the loop, which may only sample its results.
+func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *timeout, ids []uint64, runProbe probeFunction) (bool, error) {
+	var lastErrorSite Site
+	isTolerated := func(pauseStep int, newRestriction func() rankRestriction) (bool, error) {
+		probed, err := runProbe(pauseStep, newRestriction())
+		if err != nil {
+			return false, err
+		}
+		reversed, reversedRank := newSteppedExecution(probed), probed.ranks[rank.index]
+		lastErrorSite = reversedRank.getErrorSite()
+		for index := range reversedRank.timeouts {
+			ended := &reversedRank.timeouts[index]
+			if !slices.ContainsFunc(reversed.listToleratedIDs(reversedRank, ended, rank.index), func(id uint64) bool { return slices.Contains(ids, id) }) {
+				continue
+			}
+			if isFound, err := reversed.toleratesTimeout(reversedRank, ended, runProbe.extendProbe(pauseStep, newRestriction)); err != nil || isFound {
+				return isFound, err
+			}
+		}
 		return false, nil
 	}
-	limits := e.listFirstSteps(e.listAwaitedChanges(rank, candidate))
+	if candidate.isInferred {
+		newRestriction := func() rankRestriction { return newDelayRestriction(rank.index) }
+		if isFound, err := isTolerated(rank.observations[candidate.start].steps[0], newRestriction); err != nil || isFound {
+			return isFound, err
+		}
+	}
+	limits, lastAttempt := e.listFirstSteps(e.listAwaitedChanges(rank, candidate)), rank.observations[candidate.end-1]
+	preferRank := newPreferenceRestriction(rank.index)
+	// The first restriction makes the later waits of rank time out too, and the second lets them succeed.
+	preferUntilTimeout := func(r *recorder, isReady []bool) {
+		reversed := r.ranks[rank.index]
+		nextFrames := describeFrames(r.stepper.describeStep(reversed).Site)
+		isNextCall := func(observed observation) bool { return describeFrames(observed.site) == nextFrames }
+		isEqual := func(ended timeout) bool {
+			return describeAttempt(reversed.observations[ended.end-1]) == describeAttempt(lastAttempt)
+		}
+		if !slices.ContainsFunc(reversed.timeouts, isEqual) || slices.ContainsFunc(rank.observations[candidate.lastStart:candidate.end], isNextCall) {
+			preferRank(r, isReady)
+		} else {
+			newDelayRestriction(rank.index)(r, isReady)
+		}
+	}
 	for _, current := range e.listReversals(rank, candidate, limits) {
-		changeCounts := make([]int, len(e.ranks))
-		for index, step := range e.steps[:current.endStep] {
-			if index >= current.pauseStep && step.isChange && step.Rank != current.reader && index < limits[step.Rank] {
-				changeCounts[step.Rank]++
-			}
+		currentLimits := limits
+		if current.pauseStep > lastAttempt.steps[0] {
+			currentLimits = e.listFirstSteps(nil)
 		}
-		// After a barrier, only the reversal can give a read without a race another result.
-		followsReversal := func(observed observation) bool {
-			return e.steps[observed.steps[0]].Phase > e.steps[current.pauseStep].Phase && e.isRaceFree(observed)
-		}
-		// The first probe makes the later waits of rank time out too. If it has one, a second probe lets them succeed.
-		for _, endsPreference := range []bool{false, true} {
-			prefersRank := func(reversed *tracedRank) bool {
-				return !endsPreference || reversed.findEqualTimeout(rank, candidate) == nil
+		for _, restrictRanks := range []rankRestriction{preferRank, preferUntilTimeout} {
+			if current.reader != rank.index {
+				restrictRanks = e.newReaderRestriction(current, limits, restrictRanks)
 			}
-			restrictForRank := newReversalRestriction(rank.index, current.pauseStep, slices.Clone(changeCounts), prefersRank)
-			restrictForReader := newReversalRestriction(current.reader, current.pauseStep, slices.Clone(changeCounts), func(*tracedRank) bool { return true })
-			probed, err := runProbe(current.pauseStep, func(r *recorder, isReady []bool) {
-				if current.reader != rank.index && r.ranks[current.reader].phase <= e.steps[current.pauseStep].Phase {
-					restrictForReader(r, isReady)
-				} else {
-					restrictForRank(r, isReady)
-				}
-			})
-			if err != nil {
-				return false, err
+			newRestriction := func() rankRestriction { return e.newReversalRestriction(current, currentLimits, restrictRanks) }
+			if isFound, err := isTolerated(current.pauseStep, newRestriction); err != nil || isFound {
+				return isFound, err
 			}
-			reversed := probed.ranks[rank.index]
-			repeated := reversed.findEqualTimeout(rank, candidate)
-			if repeated == nil || reversed.hasOtherResult(repeated, rank, candidate, followsReversal) {
-				break
-			}
-			if reversed.hasReturned && reversed.result == nil || reversed.phase > rank.phase {
-				return true, nil
-			}
-			if repeated.end == len(reversed.observations) {
+			if lastErrorSite == rank.getErrorSite() {
 				break
 			}
 		}
@@ -165,74 +166,88 @@ func (e steppedExecution) needsEarlierRace(rank *tracedRank, candidate *timeout,
 	return false, nil
 }
 
-// newReversalRestriction lets each rank make its element of changeCounts from the step pauseStep on, and then selects the rank
-// at rankIndex while it is ready and prefersRank holds for it.
-func newReversalRestriction(rankIndex, pauseStep int, changeCounts []int, prefersRank func(*tracedRank) bool) rankRestriction {
-	countedStep := pauseStep
+// extendProbe returns the function that repeats the probe with pauseStep and newRestriction, in place of the execution of runProbe.
+func (runProbe probeFunction) extendProbe(pauseStep int, newRestriction func() rankRestriction) probeFunction {
+	return func(laterPauseStep int, restrictLater rankRestriction) (*recorder, error) {
+		restrictRanks := newRestriction()
+		return runProbe(min(pauseStep, laterPauseStep), func(r *recorder, isReady []bool) {
+			if len(r.stepper.steps) < laterPauseStep {
+				restrictRanks(r, isReady)
+			} else {
+				restrictLater(r, isReady)
+			}
+		})
+	}
+}
+
+// newReversalRestriction lets each rank but current.reader make its changes of current that precede its element of limits, and
+// then applies restrictRanks.
+func (e steppedExecution) newReversalRestriction(current reversal, limits []int, restrictRanks rankRestriction) rankRestriction {
+	changeCounts, countedStep := make([]int, len(e.ranks)), current.pauseStep
+	for index, step := range e.steps[:current.endStep] {
+		if index >= current.pauseStep && step.isChange && step.Rank != current.reader && index < limits[step.Rank] {
+			changeCounts[step.Rank]++
+		}
+	}
 	return func(r *recorder, isReady []bool) {
 		for ; countedStep < len(r.stepper.steps); countedStep++ {
 			if step := &r.stepper.steps[countedStep]; step.isChange {
 				changeCounts[step.Rank]--
 			}
 		}
-		isPending := make([]bool, len(isReady))
-		for index, count := range changeCounts {
-			isPending[index] = isReady[index] && count > 0
-		}
-		if slices.Contains(isPending, true) {
-			copy(isReady, isPending)
-		} else if isReady[rankIndex] && prefersRank(r.ranks[rankIndex]) {
-			clear(isReady)
-			isReady[rankIndex] = true
+		if !retainRanks(isReady, func(rank int) bool {
+			return changeCounts[rank] > 0 && !r.stepper.controller.IsWaitingWithoutLimit(rank)
+		}) {
+			restrictRanks(r, isReady)
 		}
 	}
 }
 
-// findEqualTimeout returns the timeout of t whose last awaited attempt has the call stack and the object of that of
-// candidate, a timeout of original, or else nil.
-func (t *tracedRank) findEqualTimeout(original *tracedRank, candidate *timeout) *timeout {
-	expected := original.observations[candidate.awaited[len(candidate.awaited)-1]]
-	for index, current := range t.timeouts {
-		if actual := t.observations[current.awaited[len(current.awaited)-1]]; actual.site == expected.site && actual.path == expected.path {
-			return &t.timeouts[index]
+// newReaderRestriction selects current.reader in the phase of current while that rank does not wait, unless it would end the
+// loop that has limits. Otherwise it applies restrictRanks.
+func (e steppedExecution) newReaderRestriction(current reversal, limits []int, restrictRanks rankRestriction) rankRestriction {
+	countChanges := func(steps []ClassStep) (count int) {
+		for _, step := range steps {
+			if step.Rank == current.reader && step.isChange {
+				count++
+			}
+		}
+		return count
+	}
+	changeLimit := countChanges(e.steps[:limits[current.reader]])
+	return func(r *recorder, isReady []bool) {
+		mayRun := r.ranks[current.reader].phase <= e.steps[current.pauseStep].Phase && !r.stepper.controller.IsWaiting(current.reader) &&
+			(limits[current.reader] == len(e.steps) || e.steps[limits[current.reader]].Phase > e.steps[current.pauseStep].Phase ||
+				countChanges(r.stepper.steps) < changeLimit)
+		if !mayRun || !retainRanks(isReady, func(rank int) bool { return rank == current.reader }) {
+			restrictRanks(r, isReady)
 		}
 	}
-	return nil
 }
 
-// hasOtherResult reports whether t has, from the start of repeated on, a new result for an object that original has observed in
-// an attempt of candidate or after it. That result may have avoided the error, unless t has already passed the site of the error.
-// isExempt selects the observations after candidate that do not count.
-func (t *tracedRank) hasOtherResult(repeated *timeout, original *tracedRank, candidate *timeout, isExempt func(observation) bool) bool {
-	results := map[string][]uint64{}
-	for index, observed := range original.observations {
-		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
-		if (isAttempt || index >= candidate.end && !isExempt(observed)) && !slices.Contains(results[observed.path], observed.resultHash) {
-			results[observed.path] = append(results[observed.path], observed.resultHash)
-		}
+// newPreferenceRestriction selects the rank at rankIndex whenever it can continue, also by a timeout.
+func newPreferenceRestriction(rankIndex int) rankRestriction {
+	return func(r *recorder, isReady []bool) {
+		retainRanks(isReady, func(rank int) bool { return rank == rankIndex && !r.stepper.controller.IsWaitingWithoutLimit(rank) })
 	}
-	end, errorSite := len(t.observations), original.getErrorSite()
-	// An enclosing loop can reach the site of the error after a later line.
-	if isLaterSite(errorSite, t.observations[repeated.end-1].site) {
-		if offset := slices.IndexFunc(t.observations[repeated.end:], func(observed observation) bool { return isLaterSite(observed.site, errorSite) }); offset >= 0 {
-			end = repeated.end + offset
-		}
-	}
-	return slices.ContainsFunc(t.observations[repeated.start:end], func(observed observation) bool {
-		expected, isKnown := results[observed.path]
-		return isKnown && !slices.Contains(expected, observed.resultHash)
-	})
 }
 
-// isLaterSite reports whether site has a higher line than other in the outermost frame in which their lines differ.
-func isLaterSite(site, other Site) bool {
-	frames, otherFrames := site.ListFrames(), other.ListFrames()
-	slices.Reverse(frames)
-	slices.Reverse(otherFrames)
-	for index := range min(len(frames), len(otherFrames)) {
-		if frame, otherFrame := frames[index], otherFrames[index]; frame.File != otherFrame.File || frame.Line != otherFrame.Line {
-			return frame.File == otherFrame.File && frame.Line > otherFrame.Line
-		}
+// newDelayRestriction selects the rank at rankIndex only if each other rank waits or has ended.
+func newDelayRestriction(rankIndex int) rankRestriction {
+	return func(r *recorder, isReady []bool) {
+		retainRanks(isReady, func(rank int) bool { return rank != rankIndex && !r.stepper.controller.IsWaiting(rank) })
 	}
-	return false
+}
+
+// retainRanks reports whether isSelected holds for a ready rank, and then clears the other elements of isReady.
+func retainRanks(isReady []bool, isSelected func(rank int) bool) bool {
+	retained := make([]bool, len(isReady))
+	for rank := range isReady {
+		retained[rank] = isReady[rank] && isSelected(rank)
+	}
+	isFound := slices.Contains(retained, true)
+	if isFound {
+		copy(isReady, retained)
+	}
+	return isFound
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // This file decides which errors of an execution of the search are premature timeouts. See await.go for the terms.
@@ -76,14 +77,85 @@ func (e steppedExecution) listCausingTimeouts(rank *tracedRank) iter.Seq[*timeou
 	}
 }
 
-// findCausingTimeout returns the first result of listCausingTimeouts after which the error needs no earlier race, or nil.
-func (e steppedExecution) findCausingTimeout(rank *tracedRank, runProbe probeFunction) (*timeout, error) {
+// findCausingTimeout returns the first result of listCausingTimeouts whose limit alone causes the error of rank, or nil. Unless
+// previous is nil, it begins after that one. It notes the result in result.Loops.
+func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout, result schedule.Result, runProbe probeFunction) (*timeout, error) {
 	for candidate := range e.listCausingTimeouts(rank) {
-		if needsRace, err := e.needsEarlierRace(rank, candidate, runProbe); err != nil || !needsRace {
-			return candidate, err
+		if previous != nil {
+			if candidate == previous {
+				previous = nil
+			}
+			continue
 		}
+		if isCause, err := e.isOnlyCause(rank, candidate, result, runProbe); err != nil {
+			return nil, err
+		} else if !isCause {
+			continue
+		}
+		if _, isExplicit := rank.classifyError(); isExplicit {
+			for _, id := range e.listExcusingIDs(rank, candidate) {
+				result.AddExcusingTimeout(id)
+			}
+		}
+		return candidate, nil
 	}
 	return nil, nil
+}
+
+// isOnlyCause reports whether the error of rank needs nothing but candidate.
+func (e steppedExecution) isOnlyCause(rank *tracedRank, candidate *timeout, result schedule.Result, runProbe probeFunction) (bool, error) {
+	if isRefusedCall, _ := rank.classifyError(); isRefusedCall {
+		return e.precedesRefusedCall(rank, candidate, runProbe)
+	}
+	ids := e.listExcusingIDs(rank, candidate)
+	if slices.ContainsFunc(ids, result.Task.IsTolerated) {
+		return false, nil
+	}
+	if hasRecovered, err := e.hasRecovered(rank, candidate, runProbe); err != nil || hasRecovered {
+		return false, err
+	}
+	if !result.Task.IsBounded && result.Task.Sample == nil {
+		return true, nil
+	}
+	isTolerated, err := e.isToleratedInReversal(rank, candidate, ids, runProbe)
+	return !isTolerated, err
+}
+
+// precedesRefusedCall reports whether rank also makes its refused call, or another with that path, if the loop of candidate
+// waits for the other ranks. A loop whose other exit skips the call does not wait for it.
+func (e steppedExecution) precedesRefusedCall(rank *tracedRank, candidate *timeout, runProbe probeFunction) (bool, error) {
+	refused, pauseStep := rank.observations[len(rank.observations)-1], rank.observations[candidate.start].steps[0]
+	probed, err := runProbe(pauseStep, newDelayRestriction(rank.index))
+	if err != nil {
+		return false, err
+	}
+	hasStep := false
+	for _, step := range probed.stepper.steps[pauseStep:] {
+		if step.Rank != rank.index {
+			continue
+		}
+		if hasStep = true; step.Site == refused.site || step.Path == refused.path || step.Call != trace.None && probed.trace.Calls[step.Call].Path == refused.path {
+			return true, nil
+		}
+	}
+	return !hasStep, nil
+}
+
+// hasRecovered reports whether rank has seen an awaited change after candidate, and has its error neither without the changes
+// since its last attempt, nor if its loop follows all changes that the rank has seen.
+func (e steppedExecution) hasRecovered(rank *tracedRank, candidate *timeout, runProbe probeFunction) (bool, error) {
+	if index, _ := e.findLateResult(rank, candidate); index < 0 {
+		return false, nil
+	}
+	firstStep, lastSteps := rank.observations[candidate.start].steps[0], rank.observations[len(rank.observations)-1].steps
+	delayed := reversal{rank.index, firstStep, lastSteps[len(lastSteps)-1]}
+	for _, current := range []reversal{{rank.index, rank.observations[candidate.lastStart].steps[0], 0}, delayed} {
+		probed, err := runProbe(current.pauseStep, e.newReversalRestriction(current, e.listFirstSteps(nil), newPreferenceRestriction(rank.index)))
+		if err != nil || probed.ranks[rank.index].getErrorSite() == rank.getErrorSite() {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // maySucceedLater reports whether another rank changes what refused has read, or may have ended before it could.
@@ -107,41 +179,33 @@ func (e steppedExecution) listAwaitedChanges(rank *tracedRank, candidate *timeou
 	return awaited
 }
 
-// hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for.
-// Of those before the loop, only the inputs of the error count. If the error tests the result of the loop, its inputs may only
-// select that loop, so it leaves each race that a probe can reverse to needsEarlierRace. Other waits have their own timeouts.
+// hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for, and
+// for which no tolerated timeout could show that the error needs it.
 func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
 	awaited := e.listAwaitedChanges(rank, candidate)
 	limits := e.listFirstSteps(awaited)
 	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
+	isReversible := func(change int) bool { return change < limits[e.steps[change].Rank] }
 	site := rank.getErrorSite()
 	inputs := rank.failureInputs[Site{File: site.File, Line: site.Line}]
-	isInput := func(index int) bool {
-		return inputs != nil && slices.ContainsFunc(rank.observations[index].site.ListFrames(), func(frame Site) bool {
-			return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line})
-		})
-	}
-	testsLoop := candidate.failsAtLimit || !candidate.isRepetition && slices.ContainsFunc(candidate.awaited, func(index int) bool {
-		_, isIncidental := slices.BinarySearch(candidate.incidental, index)
-		return !isIncidental && isInput(index)
-	})
+	isInput := func(frame Site) bool { return slices.Contains(inputs, Site{File: frame.File, Line: frame.Line}) }
+	isRefusedCall, _ := rank.classifyError()
 	phase := e.steps[rank.observations[candidate.end-1].steps[0]].Phase
 	for index, observed := range rank.observations[:end] {
 		_, isAttempt := slices.BinarySearch(candidate.attempts, index)
-		_, isIndecisive := slices.BinarySearch(candidate.indecisive, index)
 		isEarlier := index < candidate.start
-		if isAttempt || !isEarlier && index < candidate.checkedStart || (isEarlier || isIndecisive && testsLoop) && !isInput(index) {
+		if isAttempt || observed.isPolled || !isEarlier && index < candidate.checkedStart ||
+			isEarlier && (inputs == nil || !slices.ContainsFunc(observed.site.ListFrames(), isInput)) {
 			continue
 		}
-		if slices.ContainsFunc(e.listReads(observed), func(read int) bool { return e.steps[read].Phase > phase }) {
-			return true
-		}
-		if observed.isPolled {
+		// A repetition that changes something has no timeout at its limit. After a barrier, the search may continue only a
+		// schedule without the timeout.
+		isSearched := !isRefusedCall && (!candidate.isRepetition || !candidate.isInferred) && e.steps[observed.steps[0]].Phase <= phase
+		if isSearched && !isEarlier {
 			continue
 		}
-		changes := e.listRacingChanges(rank, candidate, index)
-		isProbed := testsLoop && (isEarlier || isIndecisive) && slices.ContainsFunc(changes, func(change int) bool { return change < limits[e.steps[change].Rank] })
-		if len(changes) > 0 && !isProbed && !slices.ContainsFunc(changes, isAwaited) {
+		changes := e.listRacingChanges(rank, index)
+		if len(changes) > 0 && !slices.ContainsFunc(changes, isAwaited) && (!isSearched || !slices.ContainsFunc(changes, isReversible)) {
 			return true
 		}
 	}
@@ -243,19 +307,20 @@ func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFu
 
 // findExcusedRanks returns the processes whose errors are timeouts or report one, if a timeout of the execution is
 // premature or another error can be their cause.
-func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, err error) {
-	if !r.hasRankError {
+// It adds the timeouts that it has relied on, and the tolerated ones, to result.Loops.
+func findExcusedRanks(r *recorder, result schedule.Result, runProbe probeFunction) (processes []int32, err error) {
+	if !slices.ContainsFunc(r.ranks, func(rank *tracedRank) bool { return r.hasRankError || len(rank.timeouts) > 0 }) {
 		return nil, nil
 	}
 	e, causes, ended := newSteppedExecution(r), make([]*timeout, len(r.ranks)), make([]*timeout, len(r.ranks))
+	if err := e.addToleratedTimeouts(result, runProbe); err != nil || !r.hasRankError {
+		return nil, err
+	}
 	for index, rank := range r.ranks {
-		if err := e.removeConvergedTimeout(rank, runProbe); err != nil {
-			return nil, err
-		}
 		if err := e.addHiddenTimeout(rank, runProbe); err != nil {
 			return nil, err
 		}
-		if causes[index], err = e.findCausingTimeout(rank, runProbe); err != nil {
+		if causes[index], err = e.findCausingTimeout(rank, nil, result, runProbe); err != nil {
 			return nil, err
 		}
 		ended[index] = cmp.Or(causes[index], findAbandonedWait(rank))
@@ -271,8 +336,19 @@ func findExcusedRanks(r *recorder, runProbe probeFunction) (processes []int32, e
 	if hasOtherError || len(processes) == 0 {
 		return processes, nil
 	}
-	if isPremature, err := e.hasPrematureTimeout(ended, runProbe); !isPremature {
-		return nil, err
+	for slices.ContainsFunc(ended, func(current *timeout) bool { return current != nil }) {
+		if isPremature, err := e.hasPrematureTimeout(ended, runProbe); err != nil || isPremature {
+			return processes, err
+		}
+		// An earlier timeout may have led to the last one.
+		for index, previous := range causes {
+			if previous != nil {
+				if causes[index], err = e.findCausingTimeout(r.ranks[index], previous, result, runProbe); err != nil {
+					return nil, err
+				}
+			}
+		}
+		copy(ended, causes)
 	}
-	return processes, nil
+	return nil, nil
 }

@@ -12,14 +12,11 @@ import (
 func (a *awaitState) listLastRetries() (retries []int) {
 	type retryKey struct {
 		observationKey
-		callers string
+		call string
 	}
 	indexes := map[retryKey][]int{}
 	for index, observed := range a.observations {
-		key := retryKey{observed.observationKey, observed.site.Callers}
-		if observed.recursion.depth > 0 {
-			key.callers = ""
-		}
+		key := retryKey{observed.observationKey, describeAttempt(observed)}
 		if indexes[key] = append(indexes[key], index); len(indexes[key]) > 1 {
 			retries = indexes[key]
 		}
@@ -35,35 +32,8 @@ func (t *tracedRank) getErrorSite() Site {
 	return Site{}
 }
 
-// removeConvergedTimeout removes the last timeout of rank, which has an error, if its loop ends at the first repeated result
-// and not at a limit: it has more than two attempts, but only two in a probe whose results stay those of the first.
-func (e steppedExecution) removeConvergedTimeout(rank *tracedRank, runProbe probeFunction) error {
-	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit || len(rank.timeouts) == 0 {
-		return nil
-	}
-	candidate := &rank.timeouts[len(rank.timeouts)-1]
-	awaited := rank.observations[candidate.awaited[len(candidate.awaited)-1]]
-	hasKey := func(observed observation) bool { return observed.observationKey == awaited.observationKey }
-	hasOtherResult := func(observed observation) bool { return hasKey(observed) && !observed.hasSameResult(awaited) }
-	observations := rank.observations[candidate.start:candidate.end]
-	if !candidate.isInferred || countMatches(observations, hasKey) <= 2 || !slices.ContainsFunc(observations, hasOtherResult) {
-		return nil
-	}
-	pauseStep := observations[0].steps[0]
-	probed, err := runProbe(pauseStep, newReversalRestriction(rank.index, pauseStep, make([]int, len(e.ranks)), func(*tracedRank) bool { return true }))
-	if err != nil {
-		return err
-	}
-	repeatedRank := probed.ranks[rank.index]
-	repeated := repeatedRank.findEqualTimeout(rank, candidate)
-	if repeated != nil && repeated.isInferred && countMatches(repeatedRank.observations[repeated.start:repeated.end], hasKey) == 2 {
-		rank.timeouts = rank.timeouts[:len(rank.timeouts)-1]
-	}
-	return nil
-}
-
 // addHiddenTimeout adds a timeout for the last retries of rank if a probe in which their results stay those of the first has
-// a timeout after equally many of them, and then the same error. The loop must not merely sample its results.
+// a timeout after equally many of them, and then the same error.
 func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunction) error {
 	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit {
 		return nil
@@ -79,7 +49,7 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 		!slices.ContainsFunc(e.steps[pauseStep:lastSteps[len(lastSteps)-1]], isChange) {
 		return nil
 	}
-	probed, err := runProbe(pauseStep, newReversalRestriction(rank.index, pauseStep, make([]int, len(e.ranks)), func(*tracedRank) bool { return true }))
+	probed, err := runProbe(pauseStep, newPreferenceRestriction(rank.index))
 	if err != nil {
 		return err
 	}
@@ -90,23 +60,10 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 	if repeated.getErrorSite() != rank.getErrorSite() || countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
 		return nil
 	}
-	// A loop that has equally many iterations and no error if the other ranks run first only samples its results.
-	delayed, err := runProbe(pauseStep, func(_ *recorder, isReady []bool) {
-		if slices.Contains(isReady[:rank.index], true) || slices.Contains(isReady[rank.index+1:], true) {
-			isReady[rank.index] = false
-		}
-	})
-	if err != nil {
-		return err
-	}
-	if late := delayed.ranks[rank.index]; late.getErrorSite() != rank.getErrorSite() &&
-		countMatches(late.observations, hasKey) == countMatches(rank.observations, hasKey) {
-		return nil
-	}
 	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
 		end := len(rank.observations) - (len(repeated.observations) - cause.end)
 		if end > last && slices.ContainsFunc(cause.awaited, func(index int) bool { return hasKey(repeated.observations[index]) }) {
-			added := timeout{start: min(cause.start, first), end: end, isIdle: cause.isIdle, isRepetition: cause.isRepetition}
+			added := timeout{start: min(cause.start, first), lastStart: last, end: end, isInferred: true, isIdle: cause.isIdle, isRepetition: cause.isRepetition}
 			rank.timeouts = append(rank.timeouts, rank.copyAttempts(added, last, repeated, cause))
 			break
 		}

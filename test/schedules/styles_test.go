@@ -101,7 +101,7 @@ func (s *styledSearch) requireOutcomes(expected *interleavingReference, bound in
 	if expected.hasStuckWait && bound == math.MaxInt && len(s.errors) == 0 {
 		s.t.Fatalf("the search has no error for the stuck wait of\n%s", s.generated.source)
 	}
-	if len(s.errors) > 0 && len(expected.errors) == 0 && !expected.hasStuckWait {
+	if len(s.errors) > 0 && len(expected.errors) == 0 && !expected.hasStuckWait && !expected.allowsErrors {
 		s.t.Fatalf("the search has the errors %v, expected none of\n%s", s.errors, s.generated.source)
 	}
 }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A correct poll for two markers is `FAILED` if it tests both again after the loop
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 check_script() { crashcut check -j 2 --quiet --skip-fix-tests "$1.star" >report.txt 2>&1; }

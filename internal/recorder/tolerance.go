@@ -1,0 +1,202 @@
+package recorder
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+)
+
+// A rank tolerates a timeout if it ends without an error, although it does not get the awaited result after all. A fail after an
+// equal timeout then has another cause than the limit. Timeouts are equal if they share an ID, and the search restarts once one
+// ID has both excused an error and been tolerated. So each race that the search reverses can show that an error needs it.
+
+// describeAttempt is equal for the retries of observed in all executions.
+func describeAttempt(observed observation) string {
+	return describeFrames(observed.site) + observed.path
+}
+
+// describeFrames omits the calls of a function by itself.
+func describeFrames(site Site) string {
+	var frames []Site
+	for _, frame := range site.ListFrames() {
+		if !slices.ContainsFunc(frames, func(inner Site) bool { return inner.File == frame.File && inner.Function == frame.Function }) {
+			frames = append(frames, frame)
+		}
+	}
+	return fmt.Sprint(frames)
+}
+
+// timeoutIDs identify a timeout of one rank in one phase by its last iteration.
+type timeoutIDs struct {
+	// byResults also has the last two results of each attempt that can end the loop. A last attempt can succeed, so only a futile
+	// iteration is identified without them, by byCalls.
+	byResults, byCalls uint64
+	// byAttempt has an element for each call. It serves for an inferred limit, which may be the normal end of a loop that samples
+	// a result, or that reads until two results agree.
+	byAttempt []uint64
+}
+
+// getTimeoutIDs returns the IDs that ended, a timeout of rank, has for the rank at rankIndex.
+func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIndex int) (ids timeoutIDs) {
+	prefix := fmt.Sprintln(rankIndex, e.steps[rank.observations[ended.end-1].steps[0]].Phase)
+	hashes := map[observationKey][]uint64{}
+	for _, observed := range rank.observations[ended.start:ended.end] {
+		hashes[observed.observationKey] = append(hashes[observed.observationKey], observed.resultHash)
+	}
+	var calls, results []string
+	for index := ended.lastStart; index < ended.end; index++ {
+		observed := rank.observations[index]
+		call, history := describeAttempt(observed), hashes[observed.observationKey]
+		calls, ids.byAttempt = append(calls, call), append(ids.byAttempt, xxh3.HashString(prefix+"attempt"+call))
+		if ended.isRepetition || ended.isDecisive(index) {
+			results = append(results, fmt.Sprint(call, history[max(0, len(history)-2)], history[len(history)-1]))
+		}
+	}
+	slices.Sort(calls)
+	slices.Sort(results)
+	ids.byCalls = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls)))
+	ids.byResults = xxh3.HashStringSeed(fmt.Sprint(slices.Compact(results)), ids.byCalls)
+	return ids
+}
+
+// isDecisive reports whether the observation at index is an awaited attempt that can end the loop of t.
+func (t *timeout) isDecisive(index int) bool {
+	_, isAwaited := slices.BinarySearch(t.awaited, index)
+	_, isIncidental := slices.BinarySearch(t.incidental, index)
+	return isAwaited && !isIncidental
+}
+
+// listExcusingIDs returns the IDs of which none may be tolerated if ended excuses an error of rank.
+func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []uint64 {
+	ids := e.getTimeoutIDs(rank, ended, rank.index)
+	if ended.isInferred {
+		return append(ids.byAttempt, ids.byResults)
+	}
+	return []uint64{ids.byResults, ids.byCalls}
+}
+
+// listToleratedIDs returns the IDs for the rank at rankIndex that are tolerated if rank tolerates ended.
+func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, rankIndex int) []uint64 {
+	if !rank.hasReturned || rank.result != nil {
+		return nil
+	}
+	switch ids := e.getTimeoutIDs(rank, ended, rankIndex); {
+	case ended.isRepetition || !ended.isInferred && !ended.isFutile:
+		return []uint64{ids.byResults}
+	case ended.isInferred:
+		return ids.byAttempt
+	default:
+		return append(ids.byAttempt, ids.byResults, ids.byCalls)
+	}
+}
+
+// findLateResult returns the first observation of rank after ended that sees changes which the last attempts have missed, and
+// those changes. Without one, index is -1.
+func (e steppedExecution) findLateResult(rank *tracedRank, ended *timeout) (index int, changes []int) {
+	if ended.end == len(rank.observations) {
+		return -1, nil
+	}
+	var missed []int
+	isListed := map[observationKey]bool{}
+	for _, index := range slices.Backward(ended.awaited) {
+		attempt := rank.observations[index]
+		reads := e.listReads(attempt)
+		if isListed[attempt.observationKey] || len(reads) == 0 || !ended.isRepetition && !ended.isDecisive(index) {
+			continue
+		}
+		isListed[attempt.observationKey] = true
+		for _, read := range reads {
+			missed = append(missed, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change < read })...)
+		}
+	}
+	for index = ended.end; index < len(rank.observations) && len(missed) > 0; index++ {
+		for _, read := range e.listReads(rank.observations[index]) {
+			for _, change := range missed {
+				if change < read && e.steps[change].Phase == e.steps[read].Phase && schedule.HasConflict(e.accesses[change], e.accesses[read]) {
+					changes = append(changes, change)
+				}
+			}
+		}
+		if len(changes) > 0 {
+			return index, changes
+		}
+	}
+	return -1, nil
+}
+
+// toleratesTimeout takes a timeout of a rank that has ended without an error. A late result makes up for the timeout, unless the
+// rank gets it from another loop that retries it and also runs after a success, or has waited for a later change.
+func (e steppedExecution) toleratesTimeout(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	index, changes := e.findLateResult(rank, ended)
+	if index < 0 {
+		return true, nil
+	}
+	late, racing := rank.observations[index], e.listRacingChanges(rank, index)
+	if !slices.ContainsFunc(changes, func(change int) bool { return slices.Contains(racing, change) }) {
+		return true, nil
+	}
+	call := describeAttempt(late)
+	isLateCall := func(observed observation) bool {
+		return observed.path == late.path && describeAttempt(observed) == call
+	}
+	attempts := rank.observations[ended.lastStart:ended.end]
+	runDelayed := sync.OnceValues(func() (*recorder, error) {
+		return runProbe(rank.observations[ended.start].steps[0], newDelayRestriction(rank.index))
+	})
+	// A loop without another exit waits for a result only if it then stops reading.
+	if ended.isRepetition {
+		attemptCall := describeAttempt(attempts[0])
+		delayed, err := runDelayed()
+		if err != nil || delayed.ranks[rank.index].hasRetried(func(observed observation) bool { return describeAttempt(observed) == attemptCall }) {
+			return true, err
+		}
+	}
+	if slices.ContainsFunc(attempts, isLateCall) {
+		return false, nil
+	}
+	if !late.isPolled {
+		probed, err := runProbe(attempts[0].steps[0], newPreferenceRestriction(rank.index))
+		if err != nil || !probed.ranks[rank.index].hasRetried(isLateCall) {
+			return false, err
+		}
+	}
+	delayed, err := runDelayed()
+	return err == nil && slices.ContainsFunc(delayed.ranks[rank.index].observations, isLateCall), err
+}
+
+// hasRetried reports whether a loop or a recursion has repeated an observation for which isMatch holds.
+func (a *awaitState) hasRetried(isMatch func(observation) bool) bool {
+	return countMatches(a.observations, isMatch) > 1 || slices.ContainsFunc(a.timeouts, func(ended timeout) bool {
+		return slices.ContainsFunc(ended.attempts, func(index int) bool { return isMatch(a.observations[index]) })
+	})
+}
+
+// addToleratedTimeouts adds the tolerated timeouts to result.Loops, also for the ranks that the search has taken for interchangeable.
+func (e steppedExecution) addToleratedTimeouts(result schedule.Result, runProbe probeFunction) error {
+	isNew := func(id uint64) bool { return !result.Task.IsTolerated(id) }
+	for _, rank := range e.ranks {
+		for index := range rank.timeouts {
+			ended := &rank.timeouts[index]
+			if !slices.ContainsFunc(e.listToleratedIDs(rank, ended, rank.index), isNew) {
+				continue
+			}
+			isTolerated, err := e.toleratesTimeout(rank, ended, runProbe)
+			if err != nil {
+				return err
+			}
+			phases := result.Phases[:min(e.steps[rank.observations[ended.start].steps[0]].Phase+1, len(result.Phases))]
+			for other := 0; isTolerated && other < len(e.ranks); other++ {
+				if slices.ContainsFunc(phases, func(phase schedule.PhaseResult) bool { return phase.Groups[other] == phase.Groups[rank.index] }) {
+					for _, id := range e.listToleratedIDs(rank, ended, other) {
+						result.AddToleratedTimeout(id)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}

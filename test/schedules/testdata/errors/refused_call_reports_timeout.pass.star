@@ -1,0 +1,11 @@
+ranks = 2
+def wait(io, path):
+    for attempt in range(4):
+        if io.exists(path):
+            return True
+    return False
+def run(io, rank):
+    if rank == 0:
+        return io.create("/ready")
+    if not wait(io, "/ready"):
+        io.open("/ready")
