@@ -182,6 +182,12 @@ var laterFaultBugs = []mutants.Mutant{
 		Expected: mutants.FilesystemFinding, Title: "durable data lost if a disk .* fails in .*",
 	},
 	{
+		Name: "expired-write-not-discarded", Description: "the hole of a write shows the bytes that a killed rank has left beyond the size",
+		Edits:    []overlay.Edit{{File: "stripefs/write_lease.go", Function: "checkLeases", Old: "status = leaseExpiredStatus"}},
+		Workload: "faults-killed-ranks-hole-after-a-write",
+		Expected: "application", Title: "check failed if a rank is killed",
+	},
+	{
 		Name: "move-lock-without-holder", Description: "after a rank is killed in a move of a directory, the move of any other one times out",
 		Edits: []overlay.Edit{
 			{File: "stripefs/reply_cache.go", Function: "updateLocks", Old: "opLockMoves,"},

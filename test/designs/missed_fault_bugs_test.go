@@ -15,11 +15,6 @@ import (
 // missedFaultBugs pass the quick suite. journal/blind-fault-bugs.md has the scenario of each, and the reason.
 var missedFaultBugs = []mutants.Mutant{
 	{
-		Name: "expired-write-not-discarded", Description: "the hole of a write shows the bytes that a killed rank has left beyond the size",
-		Edits:    []overlay.Edit{{File: "stripefs/write_lease.go", Function: "checkLeases", Old: "status = leaseExpiredStatus"}},
-		Expected: mutants.FilesystemFinding, Title: ".* if a rank is killed",
-	},
-	{
 		Name: "chained-mirror.range-sync-not-mirrored", Description: "SyncRange makes only the primary durable",
 		Edits:    slices.Concat(chainedMirroring.Edits, []overlay.Edit{{File: chainedMirrorFile, Function: "callAll", Old: "opSyncRange,"}}),
 		Expected: mutants.FilesystemFinding, Title: "durable data lost.*",

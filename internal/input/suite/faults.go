@@ -13,7 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-//go:embed faults/*.star
+//go:embed faults/*.star killed_ranks/*.star
 var faultScripts embed.FS
 
 // retryFunction lets a workload continue after an error, so that its later calls meet the state which the error has left.
@@ -29,8 +29,10 @@ def replace_handle(io, file, open_file):
 `
 
 var faultSuites = map[string]func() Suite{
-	Quick: sync.OnceValue(func() Suite { return newSuite(listQuickFaultFamilies()) }),
-	Full:  sync.OnceValue(func() Suite { return newSuite(append(listQuickFaultFamilies(), listFurtherFaultFamilies()...)) }),
+	Quick: sync.OnceValue(func() Suite { return newSuite(append(listQuickFaultFamilies(), newKilledRankFamily())) }),
+	Full: sync.OnceValue(func() Suite {
+		return newSuite(slices.Concat(listQuickFaultFamilies(), listFurtherFaultFamilies(), []Family{newKilledRankFamily()}))
+	}),
 }
 
 // GetFaultSuite returns the workloads that the suite with the given valid name runs with faults.
@@ -39,7 +41,7 @@ func GetFaultSuite(name string) Suite { return faultSuites[name]() }
 func listQuickFaultFamilies() []Family {
 	models := persistence.GetModelNames()
 	return append([]Family{
-		newFaultFamily("faults", newFaultScriptFamily(), "unordered"),
+		newFaultFamily("faults", newFaultScriptFamily("faults"), "unordered"),
 		newFaultFamily("faults-data1", continueAfterErrors(newDataFamily(1), 1), models...),
 		newFaultFamily("faults-names1", continueAfterErrors(newNameFamily(1), 1), models...),
 		sampleFaults("faults-removal1", newRemovalFamily(1), 6, 12, weakMetadataModels...),
@@ -62,7 +64,7 @@ func listSampledFamilies(prefix string, scale int) []Family {
 func listFurtherFaultFamilies() (families []Family) {
 	models := persistence.GetModelNames()
 	for _, model := range models {
-		for _, family := range []Family{newFaultScriptFamily(), continueAfterErrors(newDataFamily(1), 1), continueAfterErrors(newNameFamily(1), 1)} {
+		for _, family := range []Family{newFaultScriptFamily("faults"), continueAfterErrors(newDataFamily(1), 1), continueAfterErrors(newNameFamily(1), 1)} {
 			families = append(families, newFaultFamily(fmt.Sprintf("faults-%s-%s", family.Name, model), family, model))
 		}
 	}
@@ -83,10 +85,17 @@ func newFaultFamily(name string, family Family, models ...string) Family {
 	}}
 }
 
-func newFaultScriptFamily() Family {
-	entries, _ := faultScripts.ReadDir("faults") // The directory is embedded.
+// newKilledRankFamily follows all other families, whose random workloads depend on their indexes.
+func newKilledRankFamily() Family {
+	family := newFaultFamily("faults-killed-ranks", newFaultScriptFamily("killed_ranks"), "unordered")
+	family.isAppended = true
+	return family
+}
+
+func newFaultScriptFamily(directory string) Family {
+	entries, _ := faultScripts.ReadDir(directory) // The directory is embedded.
 	return Family{Name: "scripts", Count: len(entries), build: func(index int, _ *rand.Rand) Workload {
-		script, _ := faultScripts.ReadFile("faults/" + entries[index].Name())
+		script, _ := faultScripts.ReadFile(directory + "/" + entries[index].Name())
 		return Workload{Name: strings.TrimSuffix(entries[index].Name(), ".star"), Script: string(script)}
 	}}
 }
