@@ -1,0 +1,86 @@
+package schedules
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/internal/recorder"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestTimeoutAfterANewResultIsNoFinding(t *testing.T) {
+	t.Parallel()
+	for name, code := range map[string]string{
+		"later loop": `delays = [1, 2]
+    while not (io.exists("/a") and io.exists("/b")):
+        if not delays:
+            for _ in range(2):
+                if io.exists("/b"):
+                    break
+            fail("timeout")
+        delays.pop(0)`,
+		"stored result": `count, previous, is_stable = 0, None, False
+    while count < 3 and not is_stable:
+        names = io.list_dir("/")
+        count += 1
+        is_stable, previous = len(names) == 2 and names == previous, names
+    is_stable or fail("timeout")`,
+		"nested loops": `def wait():
+        for _ in range(2):
+            for _ in range(1):
+                if io.exists("/a") and io.exists("/b"):
+                    return
+    wait()
+    (io.exists("/a") and io.exists("/b")) or fail("timeout")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := "ranks = 2\ndef run(io, rank):\n    if rank == 1:\n        return [io.create(\"/a\"), io.create(\"/b\")]\n    " + code + "\n"
+			var violation error
+			for _, recorded := range recordScript(t, source, workload.Options{NewSelector: newSelector}) {
+				if messages := listRankErrors(recorded); messages != nil {
+					violation = fmt.Errorf("an execution has the errors %q, expected none", messages)
+				}
+			}
+			testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if its last attempt has a new result", violation)
+		})
+	}
+}
+
+func TestBoundCoversAnErrorWhoseTimeoutIsToleratedOnlyAfterTwoReversals(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 3
+def wait(io):
+    for _ in range(2):
+        if io.exists("/stop"):
+            return True
+def run(io, rank):
+    if rank == 0:
+        inputs = []
+        inputs.append(io.exists("/input"))
+        wait(io) or inputs[0] or fail("no input")
+    elif rank == 1:
+        io.exists("/source") and io.create("/input")
+        io.create("/stop")
+    else:
+        io.create("/source")
+`
+	servers := testutil.RequireValue(workload.Options{}.GetServers())(t)
+	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
+	classes := loaded.NewJob(t.Context()).NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(servers) })
+	violation := errors.New("the classes with up to 1 preemption lack the error")
+	for search := schedule.NewSearch(0); search.GetBound().PreemptionCount < 1; {
+		search.Lead = 0
+		for _, next := range search.TakeTasks() {
+			class := testutil.RequireValue(classes.RecordClass(t.Context(), next))(t)
+			if search.AddResult(class.Result) && listRankErrors(class.Trace) != nil {
+				violation = nil
+			}
+		}
+	}
+	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` after a timeout that only two reversed races avoid", violation)
+}
