@@ -8,7 +8,8 @@ import (
 // An exchange is the requests that a rank sends together, such as the stripes of a write. They arrive in any order, but
 // the steps of a rank have one. The search begins with the ascending order. That orders a request before a conflicting
 // step of another rank without cause if the step only follows a later request of the exchange. The search then repeats
-// the phase with an order in which the first request comes after the second.
+// the phase with an order in which the first request comes after the second. The unbounded search mostly needs only
+// one execution for that: see required_orders.go.
 //
 // A sync of another rank conflicts with no request, but makes only those durable that have arrived. Unless Task.IsExact,
 // that adds no order. The class is relaxed instead, and does not claim that the exchange is complete.
@@ -18,6 +19,9 @@ type RequestOrder struct {
 	_                      struct{} `cbor:",toarray"`
 	Phase, Rank, StepCount int
 	Indexes                []int
+	// ForcedRanks, which only the first order of a phase can have, run at its first nodes. The search then adds no branch
+	// to that phase: see required_orders.go.
+	ForcedRanks []int
 }
 
 // Reordering is a RequestOrder that can lead to another class. Candidate preempts its rank before the delayed requests.
@@ -25,6 +29,10 @@ type Reordering struct {
 	_         struct{} `cbor:",toarray"`
 	Order     RequestOrder
 	Candidate Candidate
+	// RequiredOrders, unless nil, replaces the other fields, and all Task.Orders of its phase.
+	RequiredOrders []RequestOrder
+	// PrefixKey identifies the order of conflicts in the steps of ForcedRanks. It is zero without those.
+	PrefixKey Hash
 }
 
 func compareExchanges(a, b RequestOrder) int {
@@ -49,8 +57,18 @@ func (c *Controller) BeginExchange(requestCount int) []int {
 	return exchange.Indexes
 }
 
-// listReorderings requires that computeRaces has run, and takes the result of mergeBlocks.
-func (p *phase) listReorderings(blocks order, task Task) (reorderings []Reordering) {
+// wakeAfterIdleExchange lets the last read of an idle iteration wake ranks too if it is part of an exchange. In another
+// order it is an earlier read, and only the race with the woken rank leads to that order.
+func (c *Controller) wakeAfterIdleExchange() {
+	for _, step := range c.steps[c.getLastNode().firstStep:] {
+		if step.isErased && step.exchange != nil {
+			c.wakeRanks(step.Accesses)
+		}
+	}
+}
+
+// listDelays requires that computeRaces has run, and takes the result of mergeBlocks. It also sets mayBeIncomplete.
+func (p *phase) listDelays(blocks order, task Task) (reorderings []Reordering, hasRacingExchange bool) {
 	var racing []*RequestOrder
 	requests := map[*RequestOrder][]int{}
 	for index, step := range p.steps {
@@ -66,7 +84,7 @@ func (p *phase) listReorderings(blocks order, task Task) (reorderings []Reorderi
 	for _, exchange := range racing {
 		reorderings = p.appendReorderings(reorderings, requests[exchange], blocks, task)
 	}
-	return reorderings
+	return reorderings, len(racing) > 0
 }
 
 // relaxExchanges makes the steps with mayBeIncomplete part of the signature.
@@ -107,6 +125,10 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		if start < requests[0] || blocks[later].rank == rank || !p.steps[last].isErased && int(p.steps[start].clock[rank]) > last+1 {
 			continue
 		}
+		// Without a bound, an earlier idle iteration can be omitted from the schedule, so it has observed nothing.
+		precedesLater := func(earlier int) bool {
+			return blocks.happensBefore(earlier, later) && (task.IsBounded || !blocks[earlier].isErased || blocks.sharesIteration(earlier, later))
+		}
 		var movable []int
 		firstSynced := len(requests)
 		lastObserved := none
@@ -114,7 +136,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			isSync := func(step transition) bool { return slices.Contains(p.steps[request].ChangedObjects, step.SyncedObject) }
 			switch {
 			case request > start:
-			case slices.ContainsFunc(successors[position], func(earlier int) bool { return blocks.happensBefore(earlier, later) }):
+			case slices.ContainsFunc(successors[position], precedesLater):
 				lastObserved = position
 			case p.steps[request].conflictsWith(&blocks[later]):
 				lastObserved, movable = position, append(movable, position)
@@ -144,6 +166,14 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 	return reorderings
 }
 
+// sharesIteration reports whether later belongs to the idle iteration of the erased transition earlier.
+func (o order) sharesIteration(earlier, later int) bool {
+	for later > earlier && o[later].isErased {
+		later = o[later].previous
+	}
+	return later == earlier
+}
+
 // conflictsWith includes the merged accesses of t, whose copies only the order of its exchange may keep from a race.
 func (t *transition) conflictsWith(block *transition) bool {
 	return hasConflict(t.Accesses, block.Accesses) || hasConflict(t.mergedAccesses, block.Accesses)
@@ -165,20 +195,30 @@ func (p *phase) delayRequest(requests []int, delayedPosition int) Reordering {
 		}
 	}
 	point := Point{Phase: reordered.Phase, Rank: reordered.Rank, StepCount: reordered.StepCount + len(reordered.Indexes)}
-	for index := range last.exchange.Indexes {
-		if !slices.Contains(reordered.Indexes, index) {
-			reordered.Indexes = append(reordered.Indexes, index)
-		}
-	}
 	blockEnd := last.sequence + 1
 	for index := requests[len(requests)-1] + 1; index < len(p.steps) && p.steps[index].node == last.node; index++ {
 		blockEnd = p.steps[index].sequence + 1
 	}
-	return Reordering{Order: reordered, Candidate: Candidate{Point: point, BlockEnd: blockEnd}}
+	return Reordering{Order: last.exchange.completeOrder(reordered.Indexes), Candidate: Candidate{Point: point, BlockEnd: blockEnd}}
+}
+
+// completeOrder returns the order of the exchange of o that begins with firstIndexes, and then ascends.
+func (o RequestOrder) completeOrder(firstIndexes []int) RequestOrder {
+	for index := range o.Indexes {
+		if !slices.Contains(firstIndexes, index) {
+			firstIndexes = append(firstIndexes, index)
+		}
+	}
+	o.Indexes = firstIndexes
+	return o
 }
 
 // addReordering adds the tasks that repeat the phase after prefix with another order of one exchange.
 func (s *Search) addReordering(prefix Task, start PhaseResult, reordering Reordering) {
+	if reordering.RequiredOrders != nil {
+		s.addRequiredOrders(prefix, start, reordering)
+		return
+	}
 	added := reordering.Order
 	prefix.Orders = slices.DeleteFunc(slices.Clone(prefix.Orders), func(other RequestOrder) bool { return compareExchanges(other, added) == 0 })
 	if !slices.IsSorted(added.Indexes) {

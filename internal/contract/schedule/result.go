@@ -63,7 +63,9 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	}
 	if c.task.Sample == nil && !c.changesReductions() {
 		blocks := c.mergeBlocks()
-		c.result.Reversals, c.result.Reorderings = c.listReversals(blocks), c.listReorderings(blocks, c.task)
+		if c.result.Reorderings = c.listReorderings(blocks); c.forcedRanks == nil {
+			c.result.Reversals = c.listReversals(blocks)
+		}
 		c.relaxExchanges()
 	}
 	if c.task.IsBounded {

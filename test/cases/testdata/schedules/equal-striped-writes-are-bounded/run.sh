@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: Two ranks that create one file and write the same three stripes are `BOUNDED`
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or a control fails.
 set -u
 work_directory=$(mktemp -d) || exit 2
