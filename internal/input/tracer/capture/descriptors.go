@@ -76,9 +76,43 @@ func (t *tracer) saveDescriptor(descriptor int) error {
 	isSeekable := status.getType() == unix.S_IFREG || status.getType() == unix.S_IFDIR
 	isAccessible := flags&unix.O_ACCMODE == unix.O_RDONLY || t.FindRoot(filePath).Server != Untraced
 	if isSeekable && isAccessible && readStatus(filePath).getKey() == status.getKey() {
-		t.summary.InheritedFiles[descriptor] = InheritedFile{Path: filePath, Flags: int(flags), Offset: offset}
+		file := InheritedFile{Path: filePath, Flags: int(flags), Offset: offset}
+		file.Original, file.IsDuplicate = t.findOriginalDescriptor(descriptor, file)
+		t.summary.InheritedFiles[descriptor] = file
 	}
 	return errors.Join(linkErr, err, t.rejectInheritedLink(descriptor))
+}
+
+// findOriginalDescriptor returns the first saved descriptor that shares the open file description of descriptor, which has file.
+func (t *tracer) findOriginalDescriptor(descriptor int, file InheritedFile) (original int, isFound bool) {
+	const kcmpFile = 0
+	processID := uintptr(os.Getpid())
+	for other, otherFile := range t.summary.InheritedFiles {
+		if otherFile != file {
+			continue
+		}
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, processID, processID, kcmpFile, uintptr(descriptor), uintptr(other), 0)
+		if errno != 0 {
+			t.summary.JournalError = fmt.Sprintf("the descriptors %d and %d may share an offset: kcmp: %v", other, descriptor, errno)
+		} else if order == 0 {
+			return other, true
+		}
+	}
+	return 0, false
+}
+
+// replaceDescriptors calls replaceDescriptor in the order of saveDescriptor, so that each original precedes its duplicates.
+// A standard stream that is not saved is already private.
+func (j *Journal) replaceDescriptors() error {
+	for _, descriptor := range []int{unix.Stdin, unix.Stderr} {
+		if _, isSaved := j.InheritedFiles[descriptor]; !isSaved {
+			continue
+		}
+		if err := j.replaceDescriptor(descriptor); err != nil {
+			return fmt.Errorf("inherited descriptor %d: %w", descriptor, err)
+		}
+	}
+	return visitInheritedDescriptors(j.replaceDescriptor)
 }
 
 // replaceDescriptor detaches descriptor from the user's open file, which the read-only mounts do not protect. It then
@@ -86,6 +120,9 @@ func (t *tracer) saveDescriptor(descriptor int) error {
 func (j *Journal) replaceDescriptor(descriptor int) (err error) {
 	var replacement int
 	file, isSaved := j.InheritedFiles[descriptor]
+	if file.IsDuplicate {
+		return unix.Dup3(file.Original, descriptor, 0)
+	}
 	if isSaved {
 		replacement, err = unix.Open(file.Path, file.Flags|unix.O_CLOEXEC, 0)
 	} else {

@@ -100,16 +100,18 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 	return true
 }
 
-// awaitTimeouts reports whether it has extended the hold past the timeouts of the calls in which other tasks wait. It does
-// so once per hold, because a task may repeat such a call forever.
+// awaitTimeouts reports whether it has extended the hold past the timeouts of the calls in which other tasks wait, and past
+// the timers of all tasks. It does so once per hold, because a task may repeat such a call forever.
 func (h *holder) awaitTimeouts(tasks map[int]*task) bool {
 	if h.isExtended || h.computeEndTime() == h.clock.time {
 		return false
 	}
 	var extension time.Duration
 	for _, other := range tasks {
-		if timeout := other.readTimeout(); timeout <= maxAwaitedTimeout {
-			extension = max(extension, timeout)
+		for _, timeout := range append(other.process.listTimerDelays(), other.readTimeout()) {
+			if timeout <= maxAwaitedTimeout {
+				extension = max(extension, timeout)
+			}
 		}
 	}
 	if extension == 0 || !h.AwaitsTimeouts || h.extensionTime+extension > maxExtensionTime {

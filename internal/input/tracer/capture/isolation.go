@@ -54,7 +54,7 @@ func (c *call) prepareEntryChange(target operand) {
 }
 
 // prepareCommonMount precedes a link or a rename. If that succeeds, a rerun needs both names on one mount, so the private
-// copy starts at their common ancestor. If that cannot have one, the call fails with EXDEV in a rerun, and mv copies the file.
+// copy starts at their common ancestor. If that cannot have one, a rerun emulates the call.
 func (c *call) prepareCommonMount(source, destination operand) {
 	if c.Rerun != nil || !path.IsAbs(source.absolutePath) {
 		return
@@ -92,6 +92,8 @@ func (c *call) prepareCreation(target operand) {
 // A rerun gets the final metadata of a directory, whose preimage would need all its files.
 func (c *call) prepareInodeChange(target operand) {
 	switch fileType := target.getType(); {
+	case c.isEmulatedLink[target.getKey()]:
+		c.rejectCall("the sandbox has the hard links of %s on different mounts", target.absolutePath)
 	case fileType == unix.S_IFDIR && c.admitChange(target.absolutePath):
 		c.summary.ChangedDirectories[target.absolutePath] = true
 	case (fileType == unix.S_IFREG || fileType == unix.S_IFIFO) && target.Nlink > 0 && c.admitChange(target.absolutePath):

@@ -28,6 +28,9 @@ type InheritedFile struct {
 	Path   string
 	Flags  int
 	Offset int64
+	// With IsDuplicate, it shares its open file description with the descriptor Original.
+	IsDuplicate bool
+	Original    int
 }
 
 // Journal is the undo log of the baseline, from which a rerun gets the initial files.
@@ -41,6 +44,8 @@ type Journal struct {
 	UnwritablePaths map[string]bool
 	// InheritedFiles is indexed by a descriptor. It holds the files and directories that are read-only or in a root.
 	InheritedFiles map[int]InheritedFile
+	// MountPoints are those outside the sandbox.
+	MountPoints []string
 	// JournalError, unless empty, says why the journal is incomplete.
 	JournalError string
 }

@@ -47,6 +47,8 @@ func decodeOpen(a argument) func(*call) {
 		case c.Rerun != nil && target.getType() == unix.S_IFIFO && isReadOnly(target.absolutePath):
 			c.rejectCall("the FIFO %s is outside the sandbox", target.absolutePath)
 			c.denyCall(unix.EACCES)
+		case c.isStaleCopy[target.getKey()]:
+			c.rejectCall("the sandbox has %s and its former name on different mounts", target.absolutePath)
 		case !canChange:
 		case target.isTraced() && target.getType() == unix.S_IFIFO: // Its creation is refused, and its open may wait for a step.
 		case !target.isTraced() && target.getType() == 0 && flags&unix.O_CREAT != 0:
@@ -117,7 +119,9 @@ func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, fl
 		case !source.isTraced() && !destination.isTraced():
 			c.prepareEntryChange(source)
 			c.prepareEntryChange(destination)
-			c.prepareCommonMount(source, destination)
+			if c.prepareCommonMount(source, destination); c.crossesSandboxMounts(source, destination) {
+				c.emulateNewName(op, source, destination, flags)
+			}
 		case source.Server != destination.Server:
 			c.handleResult = func(int64) {
 				const format = "%s and %s are not on one server; trace a directory that holds both, or exclude both"
@@ -204,6 +208,8 @@ func decodeMknod(a argument) func(*call) {
 }
 
 func decodeBind(c *call) {
+	endpoint, _ := c.readEndpoint()
+	c.isBound[endpoint] = true
 	if socketPath := c.readSocketPath(c.getArgument(1), c.getArgument(2)); socketPath != "" {
 		c.createSpecialFile(c.resolvePath(unix.AT_FDCWD, socketPath, false))
 	}

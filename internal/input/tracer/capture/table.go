@@ -43,15 +43,19 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_SENDTO] = callType{"sendto", decodeDestination(4)}
 		callTypes[unix.SYS_SENDMSG] = callType{"sendmsg", decodeMessages}
 		callTypes[unix.SYS_SENDMMSG] = callType{"sendmmsg", decodeMessages}
+	} else {
+		callTypes[unix.SYS_CONNECT] = callType{"connect", decodeBaselineConnect}
+		callTypes[unix.SYS_LISTEN] = callType{"listen", decodeListen}
 	}
 	return callTypes
 }
 
 var commonCallTypes = map[uint64]callType{
-	unix.SYS_EXECVE:        {"execve", decodeExecution(0)},
-	unix.SYS_EXECVEAT:      {"execveat", decodeExecution(1)},
-	unix.SYS_SETITIMER:     {"setitimer", decodeTimer},
-	unix.SYS_TIMER_SETTIME: {"timer_settime", decodeTimer},
+	unix.SYS_EXECVE:          {"execve", decodeExecution(0)},
+	unix.SYS_EXECVEAT:        {"execveat", decodeExecution(1)},
+	unix.SYS_SETITIMER:       {"setitimer", decodeSetitimer},
+	unix.SYS_TIMER_SETTIME:   {"timer_settime", decodeSettime},
+	unix.SYS_TIMERFD_SETTIME: {"timerfd_settime", decodeSettime},
 
 	unix.SYS_OPENAT:  {"openat", decodeOpen(followedPathAt)},
 	unix.SYS_OPENAT2: {"openat2", decodeOpen(followedPathAt)},
@@ -121,5 +125,3 @@ func decodeExecution(pathIndex int) func(*call) {
 		}
 	}
 }
-
-func decodeTimer(c *call) { c.task.process.hasTimer = true }

@@ -15,7 +15,7 @@ func getStackPointer(registers *unix.PtraceRegs) *uint64 { return &registers.Rsp
 // listLegacyCallTypes returns the part of listCallTypes that newer architectures lack.
 func listLegacyCallTypes(request Request) map[uint64]callType {
 	callTypes := map[uint64]callType{
-		unix.SYS_ALARM:     {"alarm", decodeTimer},
+		unix.SYS_ALARM:     {"alarm", decodeAlarm},
 		unix.SYS_OPEN:      {"open", decodeOpen(followedPath)},
 		unix.SYS_CREAT:     {"creat", decodeOpen(followedPath)},
 		unix.SYS_MKDIR:     {"mkdir", decodeCreation(trace.Mkdir, firstPath)},

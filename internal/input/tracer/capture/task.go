@@ -19,6 +19,7 @@ type process struct {
 	parent        *process
 	// hasTimer is set once the process has armed a timer whose signal can end any of its waits.
 	hasTimer bool
+	timers   map[timerKey]timer
 	// barrierPhase counts the entries and the returns of its barriers.
 	barrierPhase int
 	// splicedOutput is the buffer of the last vmsplice to the standard output, which a write may repeat.
@@ -73,6 +74,13 @@ func readTimesliceCount(taskID int) (count int64) {
 	return count
 }
 
+// readProcessID returns 0 if the task has ended.
+func (t *task) readProcessID() (id int) {
+	_, rest, _ := strings.Cut(readTaskFile(t.id, "status"), "\nTgid:")
+	_, _ = fmt.Sscan(rest, &id)
+	return id
+}
+
 // readState takes the files that untraced processes may use.
 func (t *task) readState(isInherited map[FileKey]bool) taskState {
 	var number int
@@ -107,8 +115,11 @@ func (t *task) readState(isInherited map[FileKey]bool) taskState {
 }
 
 // sampleOtherTasks returns the lowest state of the tasks other than caller. Two samples without a timeslice between
-// them show that all were blocked at one time.
+// them show that all were blocked at one time. A timer of caller can end it, and thereby the waits for it.
 func (t *tracer) sampleOtherTasks(caller *task) taskState {
+	if len(t.tasks) > 1 && len(caller.process.listTimerDelays()) > 0 {
+		return runnableState
+	}
 	state := awaitingState
 	var timesliceCounts [2]int64
 	for index := range timesliceCounts {

@@ -57,6 +57,11 @@ type tracer struct {
 	isInherited map[FileKey]bool
 	// inheritedStreams is empty in a rerun.
 	inheritedStreams map[FileKey]int
+	// isEmulatedLink holds the files that stand for one inode, because emulateNewName has copied it.
+	// isStaleCopy holds its copies of files that were in use, and may have changed since.
+	isEmulatedLink, isStaleCopy map[FileKey]bool
+	// isConnected and isBound hold the endpoints of sockets.
+	isConnected, isBound map[string]bool
 	// libraryPath is that of Request.PreloadedLibrary, or "".
 	libraryPath string
 	// isRankOutput holds the standard outputs that an MPI launcher has given to its ranks.
@@ -82,6 +87,7 @@ func runTracer(request Request, directory string) error {
 		Request: request, callTypes: listCallTypes(request), encoder: gob.NewEncoder(writer),
 		input: readStatus("/proc/self/fd/0").getKey(), output: readStatus("/proc/self/fd/1").getKey(),
 		isRankOutput: map[FileKey]bool{}, modules: map[string]*module{}, dataWriter: bufio.NewWriter(dataFile),
+		isEmulatedLink: map[FileKey]bool{}, isStaleCopy: map[FileKey]bool{}, isConnected: map[string]bool{}, isBound: map[string]bool{},
 	}
 	if err := t.prepareFiles(directory); err != nil {
 		return err
@@ -102,6 +108,7 @@ func runTracer(request Request, directory string) error {
 		return err
 	}
 	t.recordStores()
+	t.summary.OuterServers = t.listOuterServers()
 	if held := t.holder.heldCall; held != nil {
 		t.discardCalls(held.task)
 	}
@@ -123,10 +130,13 @@ func (t *tracer) prepareFiles(directory string) error {
 			t.summary.RootCopies = append(t.summary.RootCopies, t.journal.copyPath(root))
 		}
 		t.summary.InheritedFiles, t.inheritedStreams = map[int]InheritedFile{}, listInheritedStreams()
-		if err := t.rejectInheritedLink(unix.Stderr); err != nil {
+		inputErr := t.saveDescriptor(unix.Stdin)
+		if err := t.saveDescriptor(unix.Stderr); err != nil {
 			return fmt.Errorf("standard error: %w", err)
 		}
-		if err := errors.Join(t.saveDescriptor(unix.Stdin), visitInheritedDescriptors(t.saveDescriptor)); err != nil {
+		var mountErr error
+		t.summary.MountPoints, mountErr = listMountPoints()
+		if err := errors.Join(inputErr, mountErr, visitInheritedDescriptors(t.saveDescriptor)); err != nil {
 			return err
 		}
 	} else {
@@ -134,13 +144,8 @@ func (t *tracer) prepareFiles(directory string) error {
 		if err := restorePreimages(t.Rerun.Preimages); err != nil {
 			return err
 		}
-		if err := visitInheritedDescriptors(t.Rerun.replaceDescriptor); err != nil {
+		if err := t.Rerun.replaceDescriptors(); err != nil {
 			return err
-		}
-		if _, isSaved := t.Rerun.InheritedFiles[unix.Stdin]; isSaved {
-			if err := t.Rerun.replaceDescriptor(unix.Stdin); err != nil {
-				return fmt.Errorf("standard input: %w", err)
-			}
 		}
 	}
 	return t.WalkFiles(func(absolutePath string, location Location) error {
