@@ -87,6 +87,9 @@ type Runner struct {
 	accesses     []image.Access
 	// isRequired is nil until rejectFailedSearches needs it.
 	isRequired map[observer.Search]bool
+	// missingVariables are the user's variables that the checker names, and the sandbox lacks. They are valid if hasSurroundings.
+	missingVariables []observer.Search
+	hasSurroundings  bool
 	// isPython, newestTrials and finalFiles back mayHideDamage.
 	isPython     bool
 	newestTrials map[newestTrial]bool
@@ -194,7 +197,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if errors.Is(err, image.ErrLinkLeavesImage) {
 		return result, &protocol.TargetError{Message: strings.ReplaceAll(err.Error(), r.imageDirectory, "IMAGE")}
 	}
-	if err := cmp.Or(err, r.directory.WriteFile(outputName, output, 0o600)); err != nil {
+	if err := cmp.Or(err, r.installSurroundings(), r.directory.WriteFile(outputName, output, 0o600)); err != nil {
 		return result, err
 	}
 	stopMonitor := job.MonitorScratchSpace(r.imageParent.Name())
@@ -202,6 +205,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if err := cmp.Or(stopMonitor(), err); err != nil {
 		return result, err
 	}
+	result.FailedSearches = append(result.FailedSearches, r.missingVariables...)
 	r.localFiles = append(r.localFiles, result.LocalFiles...)
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
 	r.HasWidenedReads = r.HasWidenedReads || result.HasWidenedReads

@@ -27,13 +27,19 @@ const (
 // requireResults runs each checker twice in a sandbox, as a new process and as a fork, on an image with the files a to f.
 // The value is a prefix of the description of both results. The output is empty only in the states without a crash.
 func requireResults(t *testing.T, expectedByProgram map[string]string) {
+	requireResultsWithFiles(t, expectedByProgram, nil)
+}
+
+// requireResultsWithFiles is requireResults with the trace.Workload.Files of each checker.
+func requireResultsWithFiles(t *testing.T, expectedByProgram map[string]string, filesByProgram map[string]map[string][]byte) {
 	files := []image.File{{Path: "/disk", IsDirectory: true}}
 	for _, name := range strings.Split("abcdef", "") {
 		files = append(files, image.File{Path: "/disk/" + name, Size: 1, Sectors: [][]byte{[]byte(name)}})
 	}
 	img, limits := testutil.RequireValue(image.NewFromFiles(files, 4096))(t), sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
-	graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer(trace.DefaultModel, nil, nil)))(t)
 	for program, expected := range expectedByProgram {
+		graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer(trace.DefaultModel, nil, nil)))(t)
+		graph.Trace.Workload.Files = filesByProgram[program]
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			if _, err := os.Stat("/usr/bin/python3"); err != nil && strings.Contains(program, "python3") {

@@ -43,6 +43,21 @@ class SearchReporter:
             os.access(("/crashcut/searched-lost-module/" if searches_image() else "/crashcut/searched-module/") + name, os.F_OK)
 
 
+class EmptyFinder:
+    """Replaces the finder of the checker's directory, whose listing has the names of the user's files, but no modules."""
+
+    @staticmethod
+    def find_spec(name, target=None) -> None:
+        return None
+
+    @staticmethod
+    def iter_modules(prefix: str = ""):
+        import importlib.machinery
+        import pkgutil
+
+        return pkgutil.iter_importer_modules(importlib.machinery.FileFinder(CHECKER_DIRECTORY), prefix)
+
+
 def report_field_use(name: str, path: str) -> None:
     """Makes each use of the field name of a status look up path. Installed libraries only pass times on, so those are exempt."""
     field = getattr(os.stat_result, name)
@@ -63,6 +78,7 @@ if sys.version_info >= (3, 8):  # The type is immutable in earlier versions.
     report_field_use("st_blocks", "/crashcut/used-blocks")
     for time_name in "st_atime", "st_mtime", "st_ctime", "st_atime_ns", "st_mtime_ns", "st_ctime_ns":
         report_field_use(time_name, "/crashcut/used-times")
+sys.path_importer_cache[CHECKER_DIRECTORY] = sys.path_importer_cache[os.path.realpath(CHECKER_DIRECTORY)] = EmptyFinder()
 sys.meta_path.append(SearchReporter)
 atexit.register(report_missing_module)
 # Continue with the installation's own module of this name. The caller ignores the ImportError if there is none.

@@ -43,14 +43,18 @@ func validateTracePath(outputPath string) error {
 	return nil
 }
 
-// readChecker validates the flags, and returns the content of the checker and, if it is a script, its files.
+// readChecker validates the flags, and returns the content of the checker, with the files of a script or the surroundings of a program.
 func (f *checkerFlags) readChecker(ctx context.Context) ([]byte, trace.Workload, error) {
 	if err := validateTracePath(f.outputPath); err != nil {
 		return nil, trace.Workload{}, err
 	}
 	if filepath.Ext(f.checkerPath) != ".star" {
 		program, err := checker.ReadProgram(f.checkerPath)
-		return program, trace.Workload{}, err
+		if err != nil {
+			return nil, trace.Workload{}, err
+		}
+		surroundings, err := checker.DescribeSurroundings(f.checkerPath, program)
+		return program, trace.Workload{Files: map[string][]byte{checker.SurroundingsFile: surroundings}}, err
 	}
 	loaded, err := script.Read(ctx, f.checkerPath)
 	if err != nil {

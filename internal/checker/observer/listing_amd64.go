@@ -27,21 +27,21 @@ type listingKey struct {
 // listDirectory handles getdents64.
 func (c *call) listDirectory() {
 	key := listingKey{c.owner, int32(c.getArgument(0)), c.findDescriptorInput(0)}
-	if directoryPath, _ := os.Readlink(ptrace.GetDescriptorPath(c.taskID, key.descriptor)); key.directory == nil && !c.isScratchPath(directoryPath) &&
-		!isTemporaryPath(directoryPath) {
+	directoryPath, _ := os.Readlink(ptrace.GetDescriptorPath(c.taskID, key.descriptor)) // The call fails for an invalid descriptor.
+	if key.directory == nil && !c.isScratchPath(directoryPath) && !isTemporaryPath(directoryPath) {
 		return
 	}
 	c.addAccess(key.directory, image.Access{Kind: image.ListingAccess})
 	if c.getPosition() == 0 {
-		c.listings[key] = c.readSortedRecords(ptrace.GetDescriptorPath(c.taskID, key.descriptor))
+		c.listings[key] = c.readSortedRecords(ptrace.GetDescriptorPath(c.taskID, key.descriptor), c.listUserRecords(directoryPath))
 	}
 	if c.listings[key] != nil {
 		c.handleReturn = func(registers *unix.PtraceRegs) error { return c.returnRecords(key, registers) }
 	}
 }
 
-// readSortedRecords returns the directory records at directoryPath by name, with the visible inode numbers, or nil on an error.
-func (i *inputs) readSortedRecords(directoryPath string) (records [][]byte) {
+// readSortedRecords returns records and the directory records at directoryPath by name, with the visible inode numbers, or nil on an error.
+func (i *inputs) readSortedRecords(directoryPath string, records [][]byte) [][]byte {
 	const lengthOffset, nameOffset = unsafe.Offsetof(unix.Dirent{}.Reclen), unsafe.Offsetof(unix.Dirent{}.Name)
 	descriptor, err := unix.Open(directoryPath, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {

@@ -113,8 +113,7 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 	if use&modifies != 0 && file.absolutePath != "" {
 		return
 	}
-	if c.isScratchPath(missingPath) { // It may be in /dev/shm.
-		c.recordMissingScratchFile(missingPath, file.requestedPath, use)
+	if c.recordMissingUserFile(missingPath, file.requestedPath, use); c.isScratchPath(missingPath) { // It may be in /dev/shm.
 		return
 	}
 	if topName == "proc" || topName == "dev" {

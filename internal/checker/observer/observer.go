@@ -11,6 +11,7 @@ package observer
 
 import (
 	"slices"
+	"strconv"
 
 	"lakemoor.example/crashcut/internal/model/image"
 )
@@ -36,9 +37,17 @@ const (
 	UsedTimesPath = "/crashcut/used-times"
 	// SourceSuffix turns the path of a checker that is only a wrapper into that of the user's script.
 	SourceSuffix = "-source"
+	// SurroundingsPath is relative to the checker's directory. It may have a list of the names that the user has near the checker. Each entry is a
+	// location and a name, which ends in a slash for a directory. The file must exist before the first run.
+	SurroundingsPath = "python/.surroundings"
+	// WorkingDirectoryLocation is the location of the names in the user's working directory.
+	WorkingDirectoryLocation = "./"
 
 	observerArgument = "crashcut-observe"
 )
+
+// FormatAncestor returns the location of the names in an ancestor of the checker. Its own directory has the level 0.
+func FormatAncestor(level int) string { return strconv.Itoa(level) + "/" }
 
 // ListArguments returns the arguments of an observer. For each gob of a Request on its standard input, it runs
 // "checkerPath imageDirectory outputPath" in workDirectory with its output in logPath, and writes a gob of a Run.

@@ -10,29 +10,50 @@ import (
 )
 
 // toolFilePattern matches the paths that interpreters, the dynamic linker and libraries try unasked, relative to the directory
-// of the checker or to HOME: settings, modules, libraries, and the sources for a traceback.
+// of the checker or to HOME: settings, modules, libraries, and the sources for a traceback. It decides only what the
+// surroundings cannot.
 var toolFilePattern = regexp.MustCompile(`(^|/)([.<]|__pycache__|glibc-hwcaps)|\.(so[.\d]*|pyc|pyx|pxd|pxi)$|^(tls|haswell|x86_64|avx512_1)(/|$)`)
 
-// recordMissingScratchFile handles a path that the checker may mean as one of the user's files, because it runs in another
-// directory than they do: one beside the checker, or one relative to the working directory.
-func (c *call) recordMissingScratchFile(missingPath, requestedPath string, use pathUse) {
+// nodeManifestName is read by Node.js beside each script, to select the type of the module. Most projects have it.
+const nodeManifestName = "package.json"
+
+// recordMissingUserFile handles a path that the checker may mean as one of the user's files, because it runs in another
+// directory than they do: one in the directory of the checker or an ancestor, or one relative to the working directory.
+func (c *call) recordMissingUserFile(missingPath, requestedPath string, use pathUse) {
+	level, name := c.locateNearChecker(missingPath)
+	userFiles := c.getSurroundings()
+	if !c.isScratchPath(missingPath) && (!userFiles.hasFirstName(FormatAncestor(level), name) || bytes.Contains(c.program, []byte(requestedPath))) {
+		return
+	}
 	commandLine := c.readCommandLine()
 	isArgument := slices.Contains(commandLine[1:], requestedPath)
 	isCheckerProcess := slices.ContainsFunc(commandLine, func(argument string) bool { return strings.HasPrefix(argument, c.checkerPath) })
+	isNamed := isArgument || isCheckerProcess && bytes.Contains(c.program, []byte(path.Base(name)))
+	isOpened := use&(opens|executes) != 0
 	if name, isRelative := strings.CutPrefix(missingPath, c.workDirectory+"/"); isRelative {
-		isNamed := isArgument || isCheckerProcess && bytes.Contains(c.program, []byte(path.Base(name)))
-		if use&(opens|executes) != 0 && isNamed && !path.IsAbs(requestedPath) && !toolFilePattern.MatchString(name) {
+		isUserFile := userFiles.hasFirstName(WorkingDirectoryLocation, name) || userFiles.hasFirstName(FormatAncestor(0), name)
+		if isNamed && !path.IsAbs(requestedPath) && (isUserFile || isOpened && !toolFilePattern.MatchString(name)) {
 			search := Search{Name: name + " in its working directory" + scratchFileAdvice, IsDemanded: true, MayStemFromImage: true}
 			search.FileName = path.Base(name)
 			c.addMissingScratchFile(missingPath, use, search)
 		}
 		return
 	}
-	name, isBeside := strings.CutPrefix(missingPath, path.Dir(c.workDirectory)+"/")
-	// The checker can derive the names of its own files from its arguments. Python tries each source file of a traceback here.
-	isDerived := strings.HasPrefix(name, path.Base(c.outputPath)) || path.Ext(name) == ".py" && !isArgument
-	if isBeside && !isDerived && !toolFilePattern.MatchString(name) && (isArgument || isCheckerProcess || use&(opens|executes) != 0) {
-		c.addMissingScratchFile(missingPath, use, Search{Name: name + " beside itself" + scratchFileAdvice, IsDemanded: true, IsIndependentOfImage: true})
+	search := Search{Name: strings.Repeat("../", level) + name + " beside itself" + scratchFileAdvice, IsDemanded: true, IsIndependentOfImage: true}
+	isToolFile := toolFilePattern.MatchString(name) || path.Ext(name) == ".py" || name == nodeManifestName
+	var isRecorded bool
+	switch isUserFile := userFiles.hasFirstName(FormatAncestor(level), name); {
+	case level > 0: // Tools such as Git search the ancestors of their working directory.
+		isRecorded = isUserFile && (isArgument || isCheckerProcess)
+	case strings.HasPrefix(name, path.Base(c.outputPath)): // The checker can derive the names of its own files from its arguments.
+	case isUserFile || userFiles == nil || strings.HasPrefix(name, path.Base(c.checkerPath)): // The checker has another name for the user.
+		isToolFile = isToolFile && (!isUserFile || !isCheckerProcess || strings.Contains(name, "/") || name == nodeManifestName)
+		isRecorded = isNamed || !isToolFile && (isCheckerProcess || isOpened)
+	default: // The user lacks the file too, so it matters only if the checker cannot pass without it.
+		search.IsDemanded, search.IsIndependentOfImage, isRecorded = false, false, isNamed
+	}
+	if isRecorded {
+		c.addMissingScratchFile(missingPath, use, search)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,8 @@ type workspace struct {
 	// checkerPath is its path, and program its content.
 	checkerPath string
 	program     []byte
+	// getSurroundings must not be called before the first request.
+	getSurroundings func() surroundings
 }
 
 // enterWorkspace makes workDirectory the working directory, HOME and TMPDIR of this process and of the checker.
@@ -45,6 +48,7 @@ func enterWorkspace(checkerPath, imageParent, workDirectory string) (w workspace
 	if w.checkerPath = checkerPath; bytes.HasPrefix(w.program, []byte("#!")) {
 		w.script = w.program
 	}
+	w.getSurroundings = sync.OnceValue(func() surroundings { return readSurroundings(filepath.Dir(checkerPath)) })
 	temporaryDirectory := workDirectory
 	if sandbox.IsConfined() {
 		if err = os.Symlink(filepath.Dir(workDirectory), shortDirectoryPath); errors.Is(err, unix.EROFS) {

@@ -9,7 +9,7 @@ import (
 )
 
 // searchPathVariables list the directories in which a user's programs and libraries are installed.
-var searchPathVariables = []string{"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"}
+var searchPathVariables = []string{"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "HDF5_PLUGIN_PATH"}
 
 // NewLocalLimits returns the limits for code that arrives in a trace or a witness and runs on the user's own
 // machine. Its memory and space are not bounded. Besides readablePaths, which must be absolute, it can read the

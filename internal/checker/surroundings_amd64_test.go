@@ -1,0 +1,56 @@
+package checker
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+func TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas(t *testing.T) {
+	testutil.SkipLongTest(t)
+	root := t.TempDir()
+	for _, name := range strings.Fields("top.txt a/up.txt a/x.rule a/.git/HEAD a/b/.env a/b/test_1.sh a/b/rules.py a/b/json/data a/b/package.json work/allowed") {
+		if err := os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		testutil.RequireValue(os.Create(filepath.Join(root, name)))(t).Close()
+	}
+	t.Chdir(filepath.Join(root, "work"))
+	t.Setenv("EXPECTED_TEXT", "a")
+	const directory, readImage, needs = `"$(dirname "$0")"`, `; grep -q a "$1/disk/a"`, "missing: it needs "
+	const pythonDirectory = "os.path.dirname(__file__)"
+	expectedByProgram := map[string]string{
+		shell + "cat " + directory + "/../up.txt" + readImage:                      needs + "../up.txt",
+		shell + "test -e " + directory + "/../../top.txt" + readImage:              needs + "../../top.txt",
+		shell + "test -e " + directory + "/.env" + readImage:                       needs + ".env beside",
+		shell + "for t in " + directory + `/test_*.sh; do test -x $t; done; true`:  needs + "test_1.sh beside",
+		shell + "for t in " + directory + `/../*.rule; do test -s $t; done; true`:  needs + "../x.rule",
+		shell + "test -e $0.conf" + readImage:                                      needs + "checker.conf beside",
+		shell + "test -f allowed" + readImage:                                      needs + "allowed in its working directory",
+		shell + `grep -qx "$EXPECTED_TEXT" "$1/disk/a"`:                            needs + "the variable EXPECTED_TEXT",
+		python + "open(" + pythonDirectory + " + '/rules.py')":                     needs + "rules.py beside",
+		python + "import glob; open(glob.glob(" + pythonDirectory + "+'/t*h')[0])": needs + "test_1.sh beside",
+
+		shell + "test -e " + directory + "/absent; test -f absent" + readImage:       "pass",
+		shell + "test -e " + directory + "/../absent" + readImage:                    "pass",
+		shell + "n=package; test -e " + directory + "/$n.json" + readImage:           "pass",
+		shell + `test -e allowed || cp "$1/disk/a" allowed; cat allowed`:             "pass",
+		shell + `echo "$EXPECTED_TEXT"; test ! -s "$2" || exit 3` + readImage:        "status 3",
+		shell + `git -C "$1" status 2>&1 | grep .git; test ! -s "$2"`:                "status 1",
+		python + "import json, importlib.metadata as m; m.entry_points()" + useImage: "pass",
+	}
+	for program := range expectedByProgram {
+		if _, err := os.Stat("/usr/bin/git"); err != nil && strings.Contains(program, "git -C") {
+			delete(expectedByProgram, program)
+		}
+	}
+	filesByProgram := map[string]map[string][]byte{}
+	for program := range expectedByProgram {
+		encoded := testutil.RequireValue(DescribeSurroundings(filepath.Join(root, "a/b/check"), []byte(program)))(t)
+		filesByProgram[program] = map[string][]byte{SurroundingsFile: encoded}
+	}
+	requireResultsWithFiles(t, expectedByProgram, filesByProgram)
+}
