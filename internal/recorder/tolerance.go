@@ -67,7 +67,7 @@ func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIn
 func (t *timeout) isDecisive(index int) bool {
 	_, isAwaited := slices.BinarySearch(t.awaited, index)
 	_, isIncidental := slices.BinarySearch(t.incidental, index)
-	return isAwaited && !isIncidental
+	return isAwaited && !isIncidental || slices.Contains(t.lastDecisive, index)
 }
 
 // listExcusingIDs returns the IDs of which none may be tolerated if ended excuses an error of rank.
@@ -102,7 +102,7 @@ func (e steppedExecution) findLateResult(rank *tracedRank, ended *timeout) (inde
 	}
 	var missed []int
 	isListed := map[observationKey]bool{}
-	for _, index := range slices.Backward(ended.awaited) {
+	for _, index := range slices.Backward(slices.Concat(ended.awaited, ended.lastDecisive)) {
 		attempt := rank.observations[index]
 		reads := e.listReads(attempt)
 		if isListed[attempt.observationKey] || len(reads) == 0 || !ended.isRepetition && !ended.isDecisive(index) {

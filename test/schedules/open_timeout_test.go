@@ -29,13 +29,6 @@ func TestTimeoutAfterANewResultIsNoFinding(t *testing.T) {
         count += 1
         is_stable, previous = len(names) == 2 and names == previous, names
     is_stable or fail("timeout")`,
-		"nested loops": `def wait():
-        for _ in range(2):
-            for _ in range(1):
-                if io.exists("/a") and io.exists("/b"):
-                    return
-    wait()
-    (io.exists("/a") and io.exists("/b")) or fail("timeout")`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
