@@ -12,7 +12,8 @@ import (
 // one execution for that: see required_orders.go.
 //
 // A sync of another rank conflicts with no request, but makes only those durable that have arrived. Unless Task.IsExact,
-// that adds no order. The class is relaxed instead, and does not claim that the exchange is complete.
+// that adds no order. The class is relaxed instead, and does not claim that the exchange is complete. The order of an exchange
+// can also put a change that one request has observed before a sync that follows another. That adds an order.
 
 // RequestOrder permutes the exchange that Rank begins after StepCount steps in Phase, if it has len(Indexes) requests.
 type RequestOrder struct {
@@ -67,7 +68,7 @@ func (c *Controller) wakeAfterIdleExchange() {
 	}
 }
 
-// listDelays requires that computeRaces has run, and takes the result of mergeBlocks. It also sets mayBeIncomplete.
+// listDelays requires that computeRaces has run, and takes the result of mergeBlocks. It also sets mayBeIncomplete and hasDelayForSync.
 func (p *phase) listDelays(blocks order, task Task) (reorderings []Reordering, hasRacingExchange bool) {
 	var racing []*RequestOrder
 	requests := map[*RequestOrder][]int{}
@@ -129,7 +130,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		precedesLater := func(earlier int) bool {
 			return blocks.happensBefore(earlier, later) && (task.IsBounded || !blocks[earlier].isErased || blocks.sharesIteration(earlier, later))
 		}
-		var movable []int
+		var movable, syncedObservers []int
 		firstSynced := len(requests)
 		lastObserved := none
 		for position, request := range requests {
@@ -141,6 +142,8 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			case p.steps[request].conflictsWith(&blocks[later]):
 				lastObserved, movable = position, append(movable, position)
 				successors[position] = append(successors[position], later)
+			case position < len(requests)-1 && p.syncsObservedChange(request, start, end):
+				movable, syncedObservers = append(movable, position), append(syncedObservers, position)
 			case !slices.ContainsFunc(p.steps[start:end], isSync):
 			case task.IsExact:
 				movable = append(movable, position)
@@ -152,6 +155,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 			}
 		}
 		p.steps[last].mayBeIncomplete = p.steps[last].mayBeIncomplete || firstSynced < lastObserved
+		p.hasDelayForSync = p.hasDelayForSync || len(syncedObservers) > 0 && syncedObservers[0] < lastObserved
 		// The rest of its block stays before the preemption, which the search can move only backwards.
 		count := lastObserved + 1
 		for count > 0 && count < len(requests) && p.steps[requests[count]].node == p.steps[requests[lastObserved]].node {
@@ -164,6 +168,21 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		}
 	}
 	return reorderings
+}
+
+// syncsObservedChange reports whether one of the steps from start to before end syncs a change of another rank that request
+// is the first step of its rank to follow.
+func (p *phase) syncsObservedChange(request, start, end int) bool {
+	observer := &p.steps[request]
+	return len(observer.races) > 0 && slices.ContainsFunc(p.steps[start:end], func(sync transition) bool {
+		for index := 0; sync.SyncedObject != 0 && index < request; index++ {
+			if slices.Contains(p.steps[index].ChangedObjects, sync.SyncedObject) && p.steps[index].rank != sync.rank &&
+				order(p.steps).happensBefore(index, request) && (observer.previous == none || !order(p.steps).happensBefore(index, observer.previous)) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // sharesIteration reports whether later belongs to the idle iteration of the erased transition earlier.

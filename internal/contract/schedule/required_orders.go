@@ -93,7 +93,7 @@ func (c *Controller) listReorderings(blocks order) []Reordering {
 // isDeterminedByConflicts reports whether the phase has followed its forcedRanks, and has no step whose absence, footprint or
 // order depends on more than the earlier conflicting steps.
 func (c *Controller) isDeterminedByConflicts() bool {
-	if len(c.steps) > forcedStepLimit || len(c.nodes) < len(c.forcedRanks) {
+	if c.hasDelayForSync || len(c.steps) > forcedStepLimit || len(c.nodes) < len(c.forcedRanks) {
 		return false
 	}
 	for depth, current := range c.nodes {
