@@ -25,6 +25,8 @@
 //
 // The requests that a rank sends together are searched in each order that another rank can observe: see request_order.go.
 //
+// A race is not reversed if that is known to make an iteration idle: see idle_reversal.go.
+//
 // Races that no rank can observe are not reversed: see idempotence.go and counter.go. Such a class is relaxed: its order
 // is what all of its schedules have in common, so a pass holds for each, but a failure may belong to none.
 package schedule

@@ -64,7 +64,8 @@ func (c *Controller) endPhase(hasBarrier bool) {
 	if c.task.Sample == nil && !c.changesReductions() {
 		blocks := c.mergeBlocks()
 		if c.result.Reorderings = c.listReorderings(blocks); c.forcedRanks == nil {
-			c.result.Reversals = c.listReversals(blocks)
+			isolation := c.newIsolationIndex(c.task)
+			c.result.Reversals, c.result.IdleReads = c.listReversals(blocks, isolation), isolation.listIdleReads()
 		}
 		c.relaxExchanges()
 	}
@@ -129,16 +130,20 @@ func (p *phase) mergeBlocks() order {
 // wakerCache holds results of listWakers, which the iterations of one loop have in common.
 type wakerCache map[[3]int][]int
 
-func (p *phase) listReversals(transitions order) (reversals []Reversal) {
+func (p *phase) listReversals(transitions order, isolation *isolationIndex) (reversals []Reversal) {
 	cache := wakerCache{}
 	for later := range transitions {
 		for _, earlier := range transitions[later].races {
 			depth := transitions[earlier].node
-			start := &p.nodes[depth]
-			for _, initials := range p.listAlternatives(transitions, earlier, later, cache) {
+			start, read := &p.nodes[depth], isolation.findReversedRead(&transitions[earlier], &transitions[later])
+			sets, otherSets := p.listAlternatives(transitions, earlier, later, cache)
+			for index, initials := range append(sets, otherSets...) {
+				if index >= len(sets) {
+					read = nil
+				}
 				reversals = append(reversals, Reversal{
 					Depth: depth, Executed: Block{Rank: start.Rank, Accesses: compactAccesses(start.Accesses)},
-					Initials: initials, IsUnfair: start.options[transitions[later].rank].hasYielded,
+					Initials: initials, IsUnfair: start.options[transitions[later].rank].hasYielded, Read: read,
 				})
 			}
 		}
@@ -146,8 +151,9 @@ func (p *phase) listReversals(transitions order) (reversals []Reversal) {
 	return reversals
 }
 
-// listAlternatives returns sets of ranks. One of each must run at the node of earlier to reverse a race.
-func (p *phase) listAlternatives(transitions order, earlier, later int, cache wakerCache) (sets [][]int) {
+// listAlternatives returns sets of ranks. One of each must run at the node of earlier to reverse a race. The otherSets
+// are those for a waker outside the causal past of later, after which its rank can make other steps.
+func (p *phase) listAlternatives(transitions order, earlier, later int, cache wakerCache) (sets, otherSets [][]int) {
 	n, rank := &p.nodes[transitions[earlier].node], transitions[later].rank
 	racing, waitStart := n.options[rank], earlier
 	// The reversal repeats each idle iteration that does not happen after earlier, so its rank needs another waker.
@@ -178,9 +184,13 @@ func (p *phase) listAlternatives(transitions order, earlier, later int, cache wa
 		sets = n.selectInitials(transitions, earlier, later)
 	}
 	for _, waker := range wakers {
-		sets = append(sets, n.selectInitials(transitions, earlier, waker)...)
+		if initials := n.selectInitials(transitions, earlier, waker); transitions.happensBefore(waker, later) {
+			sets = append(sets, initials...)
+		} else {
+			otherSets = append(otherSets, initials...)
+		}
 	}
-	return sets
+	return sets, otherSets
 }
 
 // selectInitials returns sets of ranks. One of each must run at n so that later can precede earlier.

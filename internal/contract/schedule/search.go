@@ -42,6 +42,7 @@ type Search struct {
 	SampleCount uint64
 	// RoundLimit, unless 0, lowers roundSize.
 	RoundLimit int
+	IdleReads  IdleReads
 }
 
 // Level holds the tasks with one number of preemptions, or those of the unbounded search.
@@ -104,7 +105,7 @@ func (s *Search) RequireOneJournal() {
 }
 
 func (s *Search) resetFrontier() {
-	s.Generation, s.IsSampling = s.Generation+1, false
+	s.Generation, s.IsSampling, s.IdleReads = s.Generation+1, false, IdleReads{}
 	s.Levels, s.Nodes, s.PointSets, s.Lead = nil, map[Hash]*Node{}, map[Hash]bool{}, -unboundedLead
 	s.addTask(Task{MayReduce: true})
 	s.addTask(Task{IsBounded: true})
@@ -223,8 +224,14 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 		}
 	}
 	for index, phase := range result.Phases {
+		for _, read := range phase.IdleReads {
+			s.IdleReads.addIdleRead(read)
+		}
 		for _, reversal := range phase.Reversals {
-			s.addReversal(result.Task.getPrefix(index, reversal.Depth), index, phase.Key, reversal)
+			prefix := result.Task.getPrefix(index, reversal.Depth)
+			if !s.IdleReads.deferReversal(DeferredReversal{Prefix: prefix, Phase: index, PhaseKey: phase.Key, Reversal: reversal}) {
+				s.addReversal(prefix, index, phase.Key, reversal)
+			}
 		}
 		for _, candidate := range phase.Candidates {
 			s.addCandidate(result.Task.getPrefix(index, 0), phase, candidate)
@@ -233,6 +240,7 @@ func (s *Search) AddResult(result Result) (isNew bool) {
 			s.addReordering(result.Task.getPrefix(index, 0), phase, reordering)
 		}
 	}
+	s.releaseReversals()
 	return isNew
 }
 

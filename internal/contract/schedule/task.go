@@ -119,6 +119,8 @@ type PhaseResult struct {
 	Reversals   []Reversal
 	Candidates  []Candidate
 	Reorderings []Reordering `cbor:",omitempty"`
+	// IdleReads has the isolated reads that have ended an idle iteration.
+	IdleReads []IsolatedRead `cbor:",omitempty"`
 }
 
 // Reversal requires that one of Initials runs at the node with the index Depth, at which Executed has run.
@@ -128,6 +130,8 @@ type Reversal struct {
 	Executed Block
 	Initials []int
 	IsUnfair bool
+	// Read is nil, or the step that the reversal moves before Executed. The reversal is needless if that step is idle.
+	Read *IsolatedRead
 }
 
 // Candidate is a point that can lead to another class.
