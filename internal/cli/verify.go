@@ -111,7 +111,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
 		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
 		if status == exitPassed {
-			unused, err := listUnusedFiles(command.Context(), host, output.getJobs()[0].Spec.Trace, recorded, listInvolvedFiles(stored.Finding, recorded))
+			unused, err := listUnusedPaths(command.Context(), host, stored.Finding, recorded, output.getJobs()[0].Spec.Trace)
 			if err != nil {
 				return err
 			}
@@ -125,28 +125,8 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	return result
 }
 
-// listInvolvedFiles returns the damaged files of found, and the names that recorded finally gives to the files of its orderings.
-// One of those can be the marker that enables the check.
-func listInvolvedFiles(found report.Finding, recorded *trace.Trace) []string {
-	files := slices.Clone(found.Files)
-	for _, ordering := range found.Orderings {
-		for _, file := range []string{ordering.First.Path, ordering.Second.Path} {
-			for _, call := range recorded.Calls {
-				if call.NewPath != "" && strings.HasPrefix(file+"/", call.Path+"/") {
-					file = call.NewPath + file[len(call.Path):]
-				}
-			}
-			if file != "" && !slices.Contains(files, file) {
-				files = append(files, file)
-			}
-		}
-	}
-	return files
-}
-
-// listUnusedFiles returns those of files that the run of earlier changes, and that of the trace in the blob current does not.
-// It returns none unless current changes a new path instead. A check that skips a missing file would miss the bug there.
-func listUnusedFiles(ctx context.Context, host *machine, current digest.Hash, earlier *trace.Trace, files []string) ([]string, error) {
+// listUnusedPaths is finding.ListUnusedPaths for the trace in the blob current.
+func listUnusedPaths(ctx context.Context, host *machine, found report.Finding, earlier *trace.Trace, current digest.Hash) ([]string, error) {
 	path, err := host.GetBlobPath(ctx, current)
 	if err != nil {
 		return nil, err
@@ -155,22 +135,7 @@ func listUnusedFiles(ctx context.Context, host *machine, current digest.Hash, ea
 	if err != nil {
 		return nil, err
 	}
-	isChanged := func(t *trace.Trace, file string) bool {
-		return slices.ContainsFunc(t.Calls, func(call trace.Call) bool {
-			isRenamedAbove := call.NewPath != "" && strings.HasPrefix(file+"/", call.NewPath+"/")
-			return call.Begin != trace.None && finding.HasEffect(&call) && (call.Path == file || isRenamedAbove)
-		})
-	}
-	isEarlierPath := map[string]bool{"": true}
-	for _, call := range earlier.Calls {
-		isEarlierPath[call.Path], isEarlierPath[call.NewPath] = true, true
-	}
-	if !slices.ContainsFunc(recorded.Calls, func(call trace.Call) bool {
-		return finding.HasEffect(&call) && (!isEarlierPath[call.Path] || !isEarlierPath[call.NewPath])
-	}) {
-		return nil, nil
-	}
-	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !isChanged(earlier, file) || isChanged(recorded, file) }), nil
+	return finding.ListUnusedPaths(found, earlier, recorded), nil
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.
