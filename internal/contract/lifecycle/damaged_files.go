@@ -34,17 +34,8 @@ func replayWitness(
 			return result, fmt.Errorf("reference crash %d: %w", position, err)
 		}
 	}
-	// useFiles calls function in place of the check, unless the files cannot be read.
 	useFiles := func(crash persistence.Set, function func(context task.Context, digests map[string]string)) {
-		run := func(context task.Context, _ string) error {
-			digests, err := oracle[index].HashFiles(context)
-			if err == nil {
-				function(context, digests)
-			}
-			return err
-		}
-		phases := slices.Concat(oracle[:index], []task.Phase{{Name: "files", Layer: task.Application, Keys: []string{""}, Run: run}})
-		task.RunProgram(task.Program{Recovery: program.Recovery, Oracle: phases}, builder.Build(crash).GetDisks(), getCut(crash))
+		readFiles(builder.Build(crash), task.Program{Recovery: program.Recovery, Oracle: oracle[:index]}, oracle[index], getCut(crash), function)
 	}
 	useFiles(request.Set, func(damaged task.Context, actual map[string]string) {
 		useFiles(references[0], func(intact task.Context, expected map[string]string) {
@@ -59,4 +50,19 @@ func replayWitness(
 		}
 	})
 	return result, nil
+}
+
+// readFiles runs program on crashed, and then calls function in place of check, unless the files cannot be read.
+func readFiles(
+	crashed *image.Image, program task.Program, check task.Phase, hasExecuted func(int32) bool, function func(task.Context, map[string]string),
+) {
+	run := func(context task.Context, _ string) error {
+		digests, err := check.HashFiles(context)
+		if err == nil {
+			function(context, digests)
+		}
+		return err
+	}
+	program.Oracle = slices.Concat(program.Oracle, []task.Phase{{Name: "files", Layer: task.Application, Keys: []string{""}, Run: run}})
+	task.RunProgram(program, crashed.GetDisks(), hasExecuted)
 }

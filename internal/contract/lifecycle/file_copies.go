@@ -8,9 +8,9 @@ import (
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 // addFileCopies reproduces the pairs that the rules of the findings leave, while restart changes a file that a finding
@@ -41,21 +41,24 @@ func (s *search) addFileCopies(scenario *scenarioView, evaluation *secondcrash.E
 	}
 }
 
-// listDamagedFiles returns the files of found, a finding of second, with those that only its image shows. The job compares
-// the images of one witness per finding, which has the damage of one rank.
-func (s *search) listDamagedFiles(second *secondTrace, found report.Finding) []string {
+// compareWitnessFiles returns the files and assumptions of found, a finding of second, with those that only its image shows.
+// The job compares the images of one witness per finding, which has the damage of one rank.
+func (s *search) compareWitnessFiles(second *secondTrace, found report.Finding) (files, assumptions []string) {
 	isKnown := func(known report.Finding) bool {
 		return known.ID == found.ID && !slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(known.Files, file) })
 	}
-	if s.features == nil || found.Comparison == nil || slices.ContainsFunc(s.result.Damage, isKnown) ||
-		finding.IsFileCertain(task.Failure{Damage: found.Damage, File: found.Comparison.ReadFiles[0], Message: found.Message}) {
-		return found.Files
+	if s.features == nil || found.Comparison == nil || slices.ContainsFunc(s.result.Damage, isKnown) {
+		return found.Files, found.Assumptions
 	}
-	var result protocol.ReplayResult
-	witness, err := second.graph.DecodeCrash(*found.Crash)
-	if err == nil {
-		result, err = second.replayAllRanks(s.findScriptRestart(), protocol.ReplayRequest{Set: witness, References: found.Comparison.References})
+	witness, decodeErr := second.graph.DecodeCrash(*found.Crash)
+	program, err := second.buildProgramOfAllRanks(s.findScriptRestart())
+	if s.err = cmp.Or(s.err, decodeErr, err); s.err != nil {
+		return found.Files, found.Assumptions
 	}
-	s.err = cmp.Or(s.err, err)
-	return finding.AddDamagedFiles(second.graph.Trace, found, result.DamagedFiles)
+	builder, request := image.NewBuilder(second.graph), protocol.ReplayRequest{Set: witness, References: found.Comparison.References}
+	result, err := replayWitness(second.graph, builder, request, program, second.hasExecuted)
+	s.err = err
+	changed := selectRestartChanges(builder, witness, program, second.hasExecuted, result.DamagedFiles)
+	return finding.AddDamagedFiles(second.graph.Trace, found, result.DamagedFiles),
+		finding.AddRestartDamage(s.graph.Trace, found, result.DamagedFiles, changed)
 }

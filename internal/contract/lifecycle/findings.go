@@ -212,8 +212,9 @@ func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding
 		return
 	}
 	if second.scenario.IsScriptRestart {
-		damage, added := report.Summary{Findings: s.result.Damage}, assumption.NewRules(s.listRestartRules()...).ListMissing(found.Assumptions)
-		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: s.listDamagedFiles(second, found), Assumptions: added}}})
+		files, assumptions := s.compareWitnessFiles(second, found)
+		damage, added := report.Summary{Findings: s.result.Damage}, assumption.NewRules(s.listRestartRules()...).ListMissing(assumptions)
+		damage.Merge(report.Summary{Findings: report.Findings{{ID: found.ID, Files: files, Assumptions: added}}})
 		s.result.Damage = damage.Findings
 	}
 	if s.hasFinding(found.ID) {

@@ -107,13 +107,19 @@ func (s *secondTrace) replayCrash(whole *task.Scenario, request protocol.ReplayR
 
 // replayAllRanks replays request.Set, which is a crash of s.graph, with the oracle of whole.
 func (s *secondTrace) replayAllRanks(whole *task.Scenario, request protocol.ReplayRequest) (result protocol.ReplayResult, err error) {
-	program := s.program
-	if s.scenario.ranks != nil {
-		if program.Oracle, err = whole.BuildOracle(s.graph.Trace, s.runner.newRestart(s.firstCrash, nil, s.recovery)); err != nil {
-			return result, err
-		}
+	program, err := s.buildProgramOfAllRanks(whole)
+	if err != nil {
+		return result, err
 	}
 	return replayWitness(s.graph, image.NewBuilder(s.graph), request, program, s.hasExecuted)
+}
+
+// buildProgramOfAllRanks returns s.program with the oracle of whole.
+func (s *secondTrace) buildProgramOfAllRanks(whole *task.Scenario) (program task.Program, err error) {
+	if program = s.program; s.scenario.ranks != nil {
+		program.Oracle, err = whole.BuildOracle(s.graph.Trace, s.runner.newRestart(s.firstCrash, nil, s.recovery))
+	}
+	return program, err
 }
 
 func replayImage(

@@ -27,6 +27,8 @@ const (
 	IsAtomic Relation = "is atomic"
 	// MayBeDamaged adds no edge, and has no Second. It limits other rules to the failures of the path of First.
 	MayBeDamaged Relation = "may be damaged"
+	// MayBeDamagedByRestart is MayBeDamaged for a file that the restart function changes, whether or not the check reaches it.
+	MayBeDamagedByRestart Relation = "may be damaged by restart"
 )
 
 func (r Relation) hasSecond() bool { return r == Before || r == AtomicWith }
@@ -189,7 +191,7 @@ func ParsePrefix(text string) (a Assumption, rest string, err error) {
 	p := &parser{rest: text}
 	a.IsInRestart = p.skipKeywords(restartPrefix)
 	a.First = p.readOperation()
-	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamaged} {
+	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged} {
 		if a.Relation == "" && p.skipKeywords(string(relation)) {
 			a.Relation = relation
 		}
