@@ -9,6 +9,5 @@
 | `library-fix-changes-workload-of-go-program` | the workload's hash counted the requests that servers receive | it has only the program's own waits |
 | `job-page-marks-fixed-cause-undetermined` | one job was compared with the whole baseline | its whole batch is |
 
-- **Still open:** a trace has no tasks, so `tasks_hash` omits the order of calls. A call that moves within a concurrent program, on the files of a known
-  finding, can be `known`. A varying number of up to four digits without a unit, such as a small process ID, is still literal.
+- **Still open:** a varying number of up to four digits without a unit, such as a small process ID, is still literal.
 - **Test:** the cases, and `TestStablePatternsMatchOnlyOtherRuns`.

@@ -56,6 +56,10 @@ const UnsearchedSchedules = "unsearched_schedules"
 // ContractSummary is the ScheduleCoverage.Kind whose Text is the JSON of what the contract graphs add to the report.
 const ContractSummary = "contract_summary"
 
+// CallOrders is the ScheduleCoverage.Kind whose Text has hashes of the order of the calls of a concurrent traced program,
+// separated by spaces. Two runs have the same order if they share one.
+const CallOrders = "call_orders"
+
 // CoveredPairs is the ScheduleCoverage.Kind for which HasCoveredPairs holds.
 const CoveredPairs = "covered_pairs"
 

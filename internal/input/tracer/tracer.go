@@ -71,6 +71,8 @@ type recording struct {
 	// executions starts with the baseline.
 	executions []*execution
 	coverage   []sdktrace.ScheduleCoverage
+	// callOrders is the result of hashCallOrders for the baseline.
+	callOrders string
 }
 
 // Record runs the command and returns the executions of its trace, which have no checker yet. It returns an error if
@@ -85,6 +87,9 @@ func Record(ctx context.Context, options Options) ([]*trace.Trace, error) {
 	for index, e := range r.executions {
 		traces[index] = r.buildTrace(e)
 		traces[index].Execution = sdktrace.Execution{Index: index, Description: e.description}
+	}
+	if slices.ContainsFunc(r.coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound }) {
+		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.CallOrders, Text: r.callOrders})
 	}
 	traces[0].Execution.Coverage = r.coverage
 	return traces, nil
@@ -133,7 +138,7 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.sources = sourceCache{}
+	r.sources, r.callOrders = sourceCache{}, hashCallOrders(baseline, r.request.Roots)
 	if err := r.addExecution(baseline, ""); err != nil {
 		return err
 	}

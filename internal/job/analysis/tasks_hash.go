@@ -8,9 +8,10 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
-// hashTasks returns report.Configuration.TasksHash of recorded, or "" if coverage has no bound on the schedules.
+// hashTasks returns report.Configuration.TasksHash of recorded, or "" if coverage has no bound on the schedules or the trace lacks its orders.
 // That bound counts the calls that run beside another task, so a removed wait changes it.
 func hashTasks(recorded *trace.Trace, coverage report.Coverage) string {
 	var lines []string
@@ -19,7 +20,8 @@ func hashTasks(recorded *trace.Trace, coverage report.Coverage) string {
 			lines = append(lines, entry.Text)
 		}
 	}
-	if len(lines) == 0 {
+	ordersIndex := slices.IndexFunc(recorded.Execution.Coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.CallOrders })
+	if len(lines) == 0 || ordersIndex < 0 {
 		return ""
 	}
 	for index := range recorded.Events {
@@ -29,5 +31,9 @@ func hashTasks(recorded *trace.Trace, coverage report.Coverage) string {
 		}
 	}
 	slices.Sort(lines)
-	return hashCode([]byte(strings.Join(lines, "")))
+	hashes := strings.Fields(recorded.Execution.Coverage[ordersIndex].Text)
+	for index, order := range hashes {
+		hashes[index] = hashCode([]byte(order + strings.Join(lines, "")))
+	}
+	return strings.Join(hashes, " ")
 }

@@ -39,7 +39,7 @@ type Configuration struct {
 	// and marks, and of restart without syncs.
 	SyncCount   int    `json:"sync_count,omitempty"`
 	ChangesHash string `json:"changes_hash,omitempty"`
-	// TasksHash is that of the calls of a traced program with concurrent tasks, without their order, offsets and data.
+	// TasksHash has a hash of the calls of a concurrent traced program, without offsets and data, for each of its trace.CallOrders.
 	TasksHash string `json:"tasks_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.
 	RankCount int `json:"rank_count,omitempty"`

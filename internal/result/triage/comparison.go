@@ -2,6 +2,7 @@ package triage
 
 import (
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -102,7 +103,8 @@ func isKnownFrom(finding report.Finding, configuration report.Configuration, ear
 }
 
 func isSameTracedProgram(a, b report.Configuration) bool {
-	return a.TasksHash != "" && a.TasksHash == b.TasksHash && a.AssertionHash == b.AssertionHash && hasSameSettings(a, b)
+	isShared := func(hash string) bool { return slices.Contains(strings.Fields(b.TasksHash), hash) }
+	return slices.ContainsFunc(strings.Fields(a.TasksHash), isShared) && a.AssertionHash == b.AssertionHash && hasSameSettings(a, b)
 }
 
 // isKnownBugOfBuild reports whether the orderings of the findings of baseline at the code site of finding prevent it too.
