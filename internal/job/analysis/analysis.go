@@ -14,7 +14,6 @@ import (
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
-	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -129,7 +128,7 @@ func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, envir
 		return describeInputError(err)
 	}
 	recorded := graph.Trace
-	if sourcetext.IsRecordingOfRun(recorded) && recorded.Execution.Index == 0 {
+	if hasChangesHash(recorded) {
 		if recorded, err = trace.ReadFile(tracePath); err != nil {
 			return describeInputError(err)
 		}
