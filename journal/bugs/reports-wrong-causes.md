@@ -12,6 +12,6 @@
 | `shared-copy-loop-cannot-be-accepted` | the lost tail of a sector belonged to only one variant of a call of `restart`, so no rule excluded it | it belongs to every variant of that call |
 | `coverage-names-an-unknown-finding` | the ID was listed before findings were merged | it is listed when the finding is added |
 
-- **Still open:** a finding of `--faults` cannot be accepted; the manual now lists it (`fault-finding-cannot-be-accepted`). A deadlock or a `fail` still has an
+- **Still open:** a deadlock or a `fail` still has an
   `atomicity` with the end of the trace as its cause.
 - **Test:** the cases.

@@ -29,6 +29,8 @@ const (
 	MayBeDamaged Relation = "may be damaged"
 	// MayBeDamagedByRestart is MayBeDamaged for a file that the restart function changes, whether or not the check reaches it.
 	MayBeDamagedByRestart Relation = "may be damaged by restart"
+	// DoesNotFail has no Second. It excludes the executions in which a fault makes a First fail.
+	DoesNotFail Relation = "does not fail"
 )
 
 func (r Relation) hasSecond() bool { return r == Before || r == AtomicWith }
@@ -191,7 +193,7 @@ func ParsePrefix(text string) (a Assumption, rest string, err error) {
 	p := &parser{rest: text}
 	a.IsInRestart = p.skipKeywords(restartPrefix)
 	a.First = p.readOperation()
-	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged} {
+	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged, DoesNotFail} {
 		if a.Relation == "" && p.skipKeywords(string(relation)) {
 			a.Relation = relation
 		}

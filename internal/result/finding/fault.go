@@ -1,9 +1,12 @@
 package finding
 
 import (
+	"cmp"
 	"fmt"
+	"path"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -14,6 +17,8 @@ import (
 type faultCause struct {
 	// condition is part of the ID, so it names no line, path or server index.
 	condition, description, fix string
+	// assumption excludes the execution, or is assumption.None.
+	assumption string
 }
 
 // findFault returns nil unless t has a fault. A layer above the file system sees only the call that has failed.
@@ -23,7 +28,7 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 		return nil
 	}
 	event := &t.Events[index]
-	cause := &faultCause{description: string(event.Data)}
+	cause := &faultCause{description: string(event.Data), assumption: assumption.None}
 	switch failed := findFailedCall(t, index); {
 	case event.Name == trace.ServerLoss:
 		cause.condition = "a server is lost in the crash"
@@ -39,6 +44,9 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 		function, source := describeSite(t, failed.Site)
 		cause.condition = fmt.Sprintf("%s fails in %s", name, function)
 		cause.fix = fmt.Sprintf("Handle the error of the %s at %s. The call may have taken effect in whole, in part or not at all.", name, source)
+		if layer == task.Application && path.IsAbs(failed.Path) {
+			cause.assumption = describeSuccess(t, failed)
+		}
 	case event.Name == trace.DiskError:
 		name, _, _ := strings.Cut(cause.description, " ")
 		function, source := describeSite(t, event.Site)
@@ -49,6 +57,16 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 		cause.fix = "Make each later sync resend what the server has lost, or fail. Make resent requests idempotent, and repair at the start."
 	}
 	return cause
+}
+
+// describeSuccess returns the assumption that no fault makes the calls with the name and the path of failed fail.
+func describeSuccess(t *trace.Trace, failed *trace.Call) string {
+	getPattern := GetStablePath
+	if sourcetext.IsRecordingOfRun(t) {
+		getPattern = assumption.EscapeLiteral
+	}
+	call := assumption.Operation{Call: strings.TrimPrefix(failed.Name, trace.FailedPrefix), Path: getPattern(cmp.Or(failed.NewPath, failed.Path))}
+	return assumption.Assumption{First: call, Relation: assumption.DoesNotFail}.String()
 }
 
 // findFailedCall returns the first call that fails after the event with the index start, or nil.
@@ -63,5 +81,5 @@ func findFailedCall(t *trace.Trace, start int32) *trace.Call {
 
 func (c *faultCause) replaceCause(found *report.Finding) {
 	found.Title, found.Fault, found.Fix = found.Damage+" if "+c.condition, c.description, c.fix
-	found.Assumptions = []string{assumption.None}
+	found.Assumptions = []string{c.assumption}
 }

@@ -97,6 +97,9 @@ func isKnownFrom(finding report.Finding, configuration report.Configuration, ear
 	isEditedScript := configuration.IsScript && !hasSameCode(configuration, earlier.Configuration)
 	return slices.ContainsFunc(earlier.Findings, func(other report.Finding) bool {
 		orderings := slices.DeleteFunc(slices.Clone(finding.Assumptions), func(text string) bool { return text == assumption.None })
+		if finding.Fault != "" && slices.Contains(other.Assumptions, assumption.None) { // An earlier release named no failed call.
+			orderings = nil
+		}
 		return hasSameTexts(other, finding) || !isEditedScript && !hasAssumptions(other) && hasSameFiles(other, finding) &&
 			(len(other.Assumptions) == 0 || len(assumption.NewRules(other.Assumptions...).ListMissing(orderings)) == 0)
 	})
@@ -134,8 +137,9 @@ func hasSameFiles(earlier, current report.Finding) bool {
 	return earlier.Layer == current.Layer && earlier.ID == current.ID && !slices.ContainsFunc(current.Files, isFurther)
 }
 
+// hasAssumptions is false for a finding with a fault, whose assumption covers every bug in the handler of the failed call.
 func hasAssumptions(finding report.Finding) bool {
-	return len(finding.Assumptions) > 0 && !slices.Contains(finding.Assumptions, assumption.None)
+	return finding.Fault == "" && len(finding.Assumptions) > 0 && !slices.Contains(finding.Assumptions, assumption.None)
 }
 
 // isCovered reports whether the assumptions that exclude the findings of earlier exclude finding too.
@@ -146,7 +150,7 @@ func isCovered(finding report.Finding, earlier []report.Finding) bool {
 			texts = append(texts, other.Assumptions...)
 		}
 	}
-	return assumption.NewRules(texts...).ImpliesAll(finding.Assumptions)
+	return finding.Fault == "" && assumption.NewRules(texts...).ImpliesAll(finding.Assumptions)
 }
 
 // hasSameTexts recognizes a finding of a release without assumptions, which has derived other IDs and files.
