@@ -15,4 +15,5 @@
 | "Go to" took a name with `#` for a link; U+202E reversed text | only a URL or a route is a link; such characters are escaped |
 
 - **Still open:** a report file has no paths.
-- **Test:** `testUnusualJobs` covers the removed job, the paths, "Go to" and the escapes. The other rows have no test of their own.
+- **Test:** `testUnusualJobs` covers the removed job, the paths, "Go to" and the escapes. `agreement_test.go` has the other rows. It showed that a report file
+  still lost its name if the invalid input came first, which is fixed.

@@ -134,14 +134,15 @@ func (b viewBuilder) newJobRow(index int, current api.Job) jobRow {
 func (b viewBuilder) newBatchView(jobs []api.Job) (view batchView) {
 	view.BaselineName, view.Labels = b.batch.BaselineName, b.batch.ListLabels()
 	var currentKeys []string // The keys of b.batch.Reports.
+	hasJob := false
 	for index, current := range jobs {
 		isRejected := current.Report.JobID == ""
-		if index == 0 {
+		if index == 0 || !isRejected && !hasJob {
 			view.Name, view.Developer, view.SubmittedAt = current.Batch, current.Developer, current.SubmittedAt
 		} else if !isRejected && (current.Batch != view.Name || current.Developer != view.Developer) {
 			view.Name, view.Developer = "", ""
 		}
-		if !isRejected && current.SubmittedAt.Before(view.SubmittedAt) {
+		if hasJob = hasJob || !isRejected; !isRejected && current.SubmittedAt.Before(view.SubmittedAt) {
 			view.SubmittedAt = current.SubmittedAt
 		}
 		row := b.newJobRow(index, current)
