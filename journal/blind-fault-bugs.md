@@ -28,7 +28,7 @@ was expected as "recovery ...", and is "task returned an error if a metadata ser
 
 Each needs a second condition beside its fault. `internal/recorder/variants.go` adds those conditions, and all five are now found.
 The two workloads that find the races were written for them, so the score after the fix is not an independent one.
-The first finding of `mirror-trim-not-repeated` names a failed sync, which starts the same repair as a restart; its expected title now allows that.
+The first finding of `mirror-trim-not-repeated` names a failed sync, which starts the same repair as a restart. On its own workload, the test requires a finding that names the restart.
 
 ## Later bugs
 

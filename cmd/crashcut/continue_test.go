@@ -73,6 +73,15 @@ func TestUnitsOfAContinuationFollowItsWork(t *testing.T) {
 			unitCount < test.minimumUnits || unitCount > test.maximumUnits {
 			t.Errorf("%s: states %v from %d units, expected one failed state and no unexplorable one", name, last.States, unitCount)
 		}
+		if name == "many_origins" {
+			t.Run("at most 16 units", func(t *testing.T) {
+				var violation error
+				if last.Statistics.UnitCount > 16 {
+					violation = fmt.Errorf("%d units, expected at most 16", last.Statistics.UnitCount)
+				}
+				testutil.ExpectKnownBug(t, "a continuation repeats the parts of its selection", violation)
+			})
+		}
 	}
 }
 

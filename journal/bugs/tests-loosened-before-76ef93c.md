@@ -12,6 +12,8 @@
 | `TestUnmodifiedBuildSurvivesEveryFault` | the default model | it runs both scripts there again |
 | the Git example; the traced stripefs example | a state budget of 120; two stripes | as before |
 | `TestTypeErrorOf...IsScriptError` | deleted with the type inference | their kinds of statements are in `TestInterpreterErrorsExcludeFailAndFileSystemErrors` |
+| `mirror-trim-not-repeated` | a title that names the restart | as before. The whole quick suite, whose first finding may be of another workload, was not run with it |
+| `recovery-fast-path`, `TestNumberOfExecutions`, `TestUnitsOfAContinuationFollowItsWork` | bounds of 1 finding, 16 executions and 16 units | they are expected failures, at 4, 42 and 17. The looser bounds must still hold |
 | CI | `make test`, and the expected failures of the quick suite | it runs both |
 
 Not restored:
@@ -19,5 +21,4 @@ Not restored:
 - A `cancel` or `resume` of an earlier client that meets upgraded nodes is refused by design, and a batch expires whole, so those two changes to the load stay.
 - `TestSelectorOmitsNoExecution` and the tests of late races tested mechanisms that are gone. `TestSecondCrashesIncludeEveryRealOutcome` and
   `TestServerRaceIsFoundAmongManyRanks` test their successors.
-- The bounds of `recovery-fast-path`, `TestNumberOfExecutions` and `TestUnitsOfAContinuationFollowItsWork`, and the title of `mirror-trim-not-repeated`.
 - `TestQuickSuiteJudgesFaultBuilds` has a target, but needs hours of CPU time, so CI does not run it. `make race` omits the packages that start no goroutine.

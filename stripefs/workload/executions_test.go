@@ -1,10 +1,12 @@
 package workload
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestNumberOfExecutions(t *testing.T) {
@@ -13,6 +15,8 @@ func TestNumberOfExecutions(t *testing.T) {
 		name, script            string
 		limit, minimum, maximum int
 		expectedError           string
+		// unmetMaximum, unless 0, is a lower maximum that is expected to fail.
+		unmetMaximum int
 	}{
 		{name: "one rank in one directory", script: "def run(io, rank): io.create('/a')", limit: 9, minimum: 1, maximum: 1},
 		{
@@ -34,7 +38,7 @@ func TestNumberOfExecutions(t *testing.T) {
 			script: "ranks = 2\ndef run(io, rank):\n  if rank == 0: return io.create('/a')\n  [io.exists('/b') for i in range(9)]\n  io.open('/a')",
 		},
 		{
-			name: "ranks poll and wait for one that has ended with an error", minimum: 2, maximum: 64, expectedError: "no such file",
+			name: "ranks poll and wait for one that has ended with an error", minimum: 2, maximum: 64, unmetMaximum: 16, expectedError: "no such file",
 			script: "ranks = 3\ndef run(io, rank):\n  if rank == 0: io.create('/a')\n" +
 				"  if rank == 1: [io.exists('/b') for i in range(9)]; io.rename('/a', '/b')\n" +
 				"  while rank == 2 and not io.exists('/b'): pass\n  io.attempt(io.checkpoint, '/c', 1, 'data')\n  io.mark('end')",
@@ -51,6 +55,15 @@ func TestNumberOfExecutions(t *testing.T) {
 		executions, err := RecordExecutions(t.Context(), script, Options{ExecutionLimit: test.limit})
 		if err != nil || len(executions) < test.minimum || len(executions) > test.maximum {
 			t.Fatalf("%s: %d executions and the error %v, expected %d to %d", test.name, len(executions), err, test.minimum, test.maximum)
+		}
+		if test.unmetMaximum > 0 {
+			t.Run(test.name, func(t *testing.T) {
+				var violation error
+				if len(executions) > test.unmetMaximum {
+					violation = fmt.Errorf("%d executions, expected at most %d", len(executions), test.unmetMaximum)
+				}
+				testutil.ExpectKnownBug(t, "a preempted rank resumes after each conflicting call", violation)
+			})
 		}
 		var actual string
 		for _, execution := range executions {

@@ -151,6 +151,6 @@ var chainedMirroring = Design{
 		Name: "mirror-trim-not-repeated", Description: "a server that restarts during a truncate trims its primaries, but not its mirrors",
 		Edits:    []overlay.Edit{{File: lostWritesFile, Old: "trims = append(trims, mirror)", New: ""}},
 		Workload: "faults-truncate-and-extend",
-		Expected: mutants.FilesystemFinding, Title: ".* if a (storage server restarts|disk fdatasync fails in .*syncChunk)",
+		Expected: mutants.FilesystemFinding, Title: ".* if .*a storage server restarts.*",
 	}},
 }

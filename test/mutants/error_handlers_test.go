@@ -114,15 +114,17 @@ def check(io):
 func TestPollByARefusedCallIsEnded(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	scriptPath := writeWorkload(t, `
+	for _, call := range []string{`io.fsync_dir, "/out"`, `io.mkdir, "/out/own"`} {
+		scriptPath := writeWorkload(t, fmt.Sprintf(`
 ranks = 2
 def run(io, rank):
     if rank == 1:
         io.mkdir("/out")
-    while rank == 0 and io.attempt(io.fsync_dir, "/out") != None:
+    while rank == 0 and io.attempt(%s) != None:
         pass
-`)
-	if bound := runCheck(t, exitPassed, "--faults", "io-error", scriptPath)[0].DescribeBound(); !strings.Contains(bound, "a poll") {
-		t.Errorf("the bound is %q, expected an ended poll", bound)
+`, call))
+		if bound := runCheck(t, exitPassed, "--faults", "io-error", scriptPath)[0].DescribeBound(); !strings.Contains(bound, "a poll") {
+			t.Errorf("the bound with %s is %q, expected an ended poll", call, bound)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/stripefs/workload"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const appendSealed = `write_all(io, file, seal(io, get_data(io, "new")))`
@@ -32,6 +34,16 @@ func TestTrailerAfterLongRealDataDoesNotFail(t *testing.T) {
 	if f.isPossible(f.findClasses(false, 512).failed) {
 		t.Error("some crash fails, expected none")
 	}
+}
+
+func TestTrailerAfterLongRealDataPasses(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fmt.Sprintf(trailerWorkload, `b""`, appendSealed, trailerTests[0]), workload.Options{})
+	var violation error
+	if result := f.findClasses(false, 512); f.isPossible(result.failed) || f.isPossible(result.unexplored) {
+		violation = errors.New("some crash is unexplored or fails, expected all to pass")
+	}
+	testutil.ExpectKnownBug(t, "a CRC trailer after about 28 unsynced sectors of real data has no verdict", violation)
 }
 
 // The outer trailer makes the inner CRC a part of checksummed data.

@@ -144,7 +144,7 @@ func TestCoverageNamesWhatIsTested(t *testing.T) {
 	t.Parallel()
 	requireCoverage(t, prepareOptions(t, "", "mkdir", "a/x", "b/y"), "[]")
 	options := prepareOptions(t, "", "sh", "-c", ":"+racingJobs)
-	requireCoverage(t, options, "tested schedules, with 4 of 4 calls held and a hold time of 100ms")
+	requireCoverage(t, options, "5 tested schedules, with 4 of 4 calls held and a hold time of 100ms")
 	options = prepareOptions(t, "", options.Command...)
 	options.MaxRerunCount = 0
 	requireCoverage(t, options, observedSchedule, "no rerun has held")
