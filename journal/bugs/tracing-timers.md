@@ -5,5 +5,8 @@
 - **Cause:** a hold outlasted only the timeout arguments of blocking calls, and a timer of the held process did not keep its step from counting as awaited.
 - **Fix:** the tracer keeps the expiry of `alarm`, `setitimer`, `timer_settime` and `timerfd_settime`. A pending timer of any process is a timeout, and a
   step of a process with one is not awaited.
-- **Cost:** such a program has further reruns, which last until its timers expire.
-- **Test:** case `tracing/timeout-command-counts-as-wait`.
+- **Longer timeouts:** the limit of 30 s kept the housekeeping threads of runtimes from prolonging every trace. Those make no steps, so the last reruns now
+  outlast any timer, and any timeout of a task with further steps, that fits into `--rerun-timeout`.
+- **Rejected:** ending a wait early. Most runtimes read the clock and wait again, and the run would be none that has happened.
+- **Cost:** such a program has further reruns, which last until its timers expire: up to `--rerun-timeout` in all.
+- **Test:** cases `tracing/timeout-command-counts-as-wait` and `tracing/long-timeout-counts-as-wait`.

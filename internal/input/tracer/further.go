@@ -42,23 +42,38 @@ func (t *orderingTest) runFurtherPlans(ctx context.Context) error {
 
 // runTimeoutPlans holds t.timedSteps again, past the timeouts. A program may fail at a timeout, which would hide what the
 // shorter holds show, so these plans are separate.
-func (t *orderingTest) runTimeoutPlans(ctx context.Context) error {
-	pending := slices.Compact(slices.Sorted(slices.Values(t.timedSteps)))
+func (t *orderingTest) runTimeoutPlans(ctx context.Context) (err error) {
+	t.timedSteps, err = t.holdPastTimeouts(ctx, t.timedSteps, false)
+	return err
+}
+
+// runLongTimeoutPlans is repeatTimeoutPlans for t.longTimedSteps. It comes last, because it can use up the time.
+func (t *orderingTest) runLongTimeoutPlans(ctx context.Context) (err error) {
+	for previousCount := 0; err == nil && len(t.longTimedSteps) != previousCount; {
+		previousCount = len(t.longTimedSteps)
+		t.longTimedSteps, err = t.holdPastTimeouts(ctx, t.longTimedSteps, true)
+	}
+	return err
+}
+
+// holdPastTimeouts makes one round of reruns, and returns those of stepIndexes whose timeouts no hold has outlasted.
+func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, isLong bool) ([]int, error) {
+	pending := slices.Compact(slices.Sorted(slices.Values(stepIndexes)))
 	plans := t.distributeSteps(pending, 1)
 	for index := range plans {
-		plans[index].AwaitsTimeouts, plans[index].IsStrict = true, false
+		plans[index].AwaitsTimeouts, plans[index].AwaitsLongTimeouts, plans[index].IsStrict = true, isLong, false
 	}
 	for _, log := range t.repeatInParallel(ctx, plans) {
 		if _, err := t.addRerun(ctx, log); err != nil {
-			return err
+			return nil, err
 		}
 		pending = slices.DeleteFunc(pending, func(index int) bool { return slices.Contains(log.UnreachedStarts, index) })
 		for _, hold := range log.Holds {
-			pending = slices.DeleteFunc(pending, func(index int) bool { return index == hold.StepIndex && !hold.HasPendingTimeout })
+			isPending := isLong && hold.HasLongTimeout || !isLong && hold.HasPendingTimeout
+			pending = slices.DeleteFunc(pending, func(index int) bool { return index == hold.StepIndex && !isPending })
 		}
 	}
-	t.timedSteps = pending
-	return nil
+	return pending, nil
 }
 
 // repeatTimeoutPlans calls runTimeoutPlans as long as that tests further steps.

@@ -30,6 +30,8 @@ type orderingTest struct {
 	// Hold.HasPendingTimeout, until further plans deal with them.
 	overtakenSteps, timedSteps []int
 	isShortened                map[int]bool
+	// longTimedSteps is the counterpart of timedSteps for Hold.HasLongTimeout.
+	longTimedSteps []int
 	// directedPlans end a hold that has changed the control flow after each call that overtook it.
 	directedPlans []capture.Plan
 	// expectedEffects are those of the baseline, and from the control run on only those that it has repeated.
@@ -55,8 +57,8 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if len(t.untested) > 0 {
 		r.addUntestedOrderings("calls that no rerun has held, within --reruns and --rerun-timeout", len(t.untested))
 	}
-	if len(t.timedSteps) > 0 {
-		r.addUntestedOrderings("calls that no rerun has held until the timeout of another task's wait", len(t.timedSteps))
+	if timedSteps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.timedSteps, t.longTimedSteps)))); len(timedSteps) > 0 {
+		r.addUntestedOrderings("calls that no rerun has held until the timeout of another task's wait", len(timedSteps))
 	}
 	if len(t.failures) > 0 {
 		r.addUntestedOrderings(fmt.Sprintf("reruns that are not judged (%s)", t.failures[0]), len(t.failures))
@@ -118,7 +120,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		}
 	}
 	for _, runStage := range []func(context.Context) error{
-		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans,
+		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runLongTimeoutPlans,
 	} {
 		if err := runStage(ctx); err != nil {
 			return err
@@ -318,6 +320,9 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 		if hold.HasPendingTimeout && !hold.IsLate {
 			t.timedSteps = append(t.timedSteps, hold.StepIndex)
 		}
+		if hold.HasLongTimeout && !hold.IsLate {
+			t.longTimedSteps = append(t.longTimedSteps, hold.StepIndex)
+		}
 	}
 	t.untested = slices.DeleteFunc(t.untested, func(index int) bool { return isTested[index] })
 	return slices.DeleteFunc(stepIndexes, func(index int) bool { return isHeld[index] })
@@ -404,7 +409,7 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 	ctx, cancel := context.WithDeadlineCause(ctx, endTime, errors.New("it did not end after --rerun-timeout"))
 	defer cancel()
 	rerun := capture.Rerun{Plan: plan, Baseline: steps, Journal: t.journal}
-	rerun.HoldTime, rerun.Deadline = t.HoldTime, t.deadline
+	rerun.HoldTime, rerun.Deadline, rerun.MaxTimeout = t.HoldTime, t.deadline, t.Timeout
 	log, err := t.runReplica(ctx, rerun)
 	if err != nil {
 		return &capture.Log{Summary: capture.Summary{Error: err.Error()}}

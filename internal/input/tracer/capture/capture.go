@@ -51,6 +51,8 @@ type Rerun struct {
 	// HoldTime is the shortest hold beside a task that may continue by itself. No hold continues after Deadline.
 	HoldTime time.Duration
 	Deadline time.Time
+	// MaxTimeout is the longest timeout that a hold can outlast.
+	MaxTimeout time.Duration
 }
 
 // Plan selects the holds of a rerun. At most one call is held at a time, so a hold is a test of that call alone.
@@ -62,7 +64,8 @@ type Plan struct {
 	// IsStrict leaves out each hold that would be Hold.IsLate, and lets none be Hold.IsShortened.
 	IsStrict bool
 	// AwaitsTimeouts extends each hold past the timeouts of the calls in which the other tasks wait.
-	AwaitsTimeouts bool
+	// AwaitsLongTimeouts also includes those of Hold.HasLongTimeout.
+	AwaitsTimeouts, AwaitsLongTimeouts bool
 }
 
 // StartOp is the Step.Op of the start of a task or a program. Its Path names the process of the task.
@@ -108,6 +111,8 @@ type Hold struct {
 	IsShortened bool
 	// HasPendingTimeout is whether it has expired while another task was waiting with a timeout, or a timer was pending.
 	HasPendingTimeout bool
+	// HasLongTimeout is its counterpart for the timeouts between 30 s and Rerun.MaxTimeout, of timers and of tasks with further steps.
+	HasLongTimeout bool
 }
 
 // FileKey identifies an inode of the kernel. A new file can have the key of a deleted one.

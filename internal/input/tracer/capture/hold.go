@@ -106,21 +106,38 @@ func (h *holder) awaitTimeouts(tasks map[int]*task) bool {
 	if h.isExtended || h.computeEndTime() == h.clock.time {
 		return false
 	}
-	var extension time.Duration
-	for _, other := range tasks {
-		for _, timeout := range append(other.process.listTimerDelays(), other.readTimeout()) {
-			if timeout <= maxAwaitedTimeout {
-				extension = max(extension, timeout)
-			}
-		}
+	extension, longExtension := h.measureTimeouts(tasks)
+	if h.AwaitsLongTimeouts && longExtension > 0 && longExtension < time.Until(h.Deadline) {
+		h.isExtended, h.timeoutsEnd, h.hasEndTime = true, h.clock.time+longExtension, false
+		return true
 	}
-	if extension == 0 || !h.AwaitsTimeouts || h.extensionTime+extension > maxExtensionTime {
+	if h.result.HasLongTimeout = longExtension > 0; extension == 0 || !h.AwaitsTimeouts || h.extensionTime+extension > maxExtensionTime {
 		h.result.HasPendingTimeout = extension > 0
 		return false
 	}
 	h.isExtended, h.timeoutsEnd, h.hasEndTime = true, h.clock.time+extension, false
 	h.extensionTime += extension
 	return true
+}
+
+// measureTimeouts returns the longest pending timeout of up to maxAwaitedTimeout, and the longest one of Hold.HasLongTimeout.
+// The housekeeping threads of runtimes always have long timeouts, but make no steps.
+func (h *holder) measureTimeouts(tasks map[int]*task) (short, long time.Duration) {
+	for _, current := range tasks {
+		timeouts := current.process.listTimerDelays()
+		hasFurtherStep := slices.ContainsFunc(h.taskQueues[current.name], func(index int) bool { return !h.isMatched[index] })
+		if timeout := current.readTimeout(); timeout <= maxAwaitedTimeout || hasFurtherStep {
+			timeouts = append(timeouts, timeout)
+		}
+		for _, timeout := range timeouts {
+			if timeout <= maxAwaitedTimeout {
+				short = max(short, timeout)
+			} else if timeout <= h.MaxTimeout {
+				long = max(long, timeout)
+			}
+		}
+	}
+	return short, long
 }
 
 // computeEndTime returns h.endTime. Without Plan.IsStrict, holds share the wait for a distant step, so their sum is linear in the duration of

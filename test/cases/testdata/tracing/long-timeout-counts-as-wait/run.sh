@@ -1,7 +1,6 @@
 #!/bin/bash
 # A program that reports success after a wait of 40 s, whether or not its thread has saved, must fail.
 # requires: python3
-# known-bug
 checker=$(realpath "$(dirname "$0")/../check.sh") && work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 python=$(python3 -c 'import sys; print(sys.executable)')
