@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/invocation"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -53,4 +55,15 @@ func TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas(t *testing.T) {
 		filesByProgram[program] = map[string][]byte{SurroundingsFile: encoded}
 	}
 	requireResultsWithFiles(t, expectedByProgram, filesByProgram)
+}
+
+func TestSystemPathIsNoFileNearTheChecker(t *testing.T) {
+	// The user has these names in every ancestor, so one has the level of the sandbox's root directory.
+	var entries []string
+	for level := range 32 {
+		entries = append(entries, observer.FormatAncestor(level)+"usr/", observer.FormatAncestor(level)+"absent/")
+	}
+	const program = shell + `for name in usr absent; do test -e /$name/optional; done; grep -q a "$1/disk/a"`
+	requireResultsWithFiles(t, map[string]string{program: "pass"},
+		map[string]map[string][]byte{program: {SurroundingsFile: invocation.EncodeList(entries)}})
 }

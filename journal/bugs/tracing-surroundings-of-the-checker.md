@@ -8,6 +8,8 @@
   then gives no verdict. A listing shows those names, so their use is such a lookup. Outside the checker's directory only the names that the checker
   mentions are stored, and only its own lookups count, because Git and others search ancestors. A checker that names a variable of the user, and passes
   neither the initial nor the final files, has no verdict. `HDF5_PLUGIN_PATH` is a search path of the local sandbox.
+- **Failed attempt:** mapping every ancestor in the sandbox to the user's. `/etc/ld.so.preload` then counted as a file near a checker at the same depth. Above the
+  scratch directories a path now counts only if it starts with the checker's, or if the sandbox lacks its first name, below a directory other than the root.
 - **Remains:** the patterns still decide for older traces and below a subdirectory. Node.js reads a real `package.json` unasked, so that name counts only if the checker has it.
   A checker that passes without its variable is a known issue: many read `USER` or `DEBUG` harmlessly.
 - **Cost:** a trace reveals the names beside its checker. They are an entry of `Workload.Files`, so no format changes.

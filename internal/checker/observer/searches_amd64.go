@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // toolFilePattern matches the paths that interpreters, the dynamic linker and libraries try unasked, relative to the directory
@@ -22,7 +24,7 @@ const nodeManifestName = "package.json"
 func (c *call) recordMissingUserFile(missingPath, requestedPath string, use pathUse) {
 	level, name := c.locateNearChecker(missingPath)
 	userFiles := c.getSurroundings()
-	if !c.isScratchPath(missingPath) && (!userFiles.hasFirstName(FormatAncestor(level), name) || bytes.Contains(c.program, []byte(requestedPath))) {
+	if !c.isScratchPath(missingPath) && (!userFiles.hasFirstName(FormatAncestor(level), name) || c.isMachinePath(missingPath, name, requestedPath)) {
 		return
 	}
 	commandLine := c.readCommandLine()
@@ -55,6 +57,19 @@ func (c *call) recordMissingUserFile(missingPath, requestedPath string, use path
 	if isRecorded {
 		c.addMissingScratchFile(missingPath, use, search)
 	}
+}
+
+// isMachinePath reports whether missingPath, which is name below an ancestor of the scratch directories, is meant as it stands, and
+// not derived from the path of the checker. Those ancestors also hold the system and installed software.
+func (c *call) isMachinePath(missingPath, name, requestedPath string) bool {
+	for _, directory := range []string{path.Dir(c.checkerPath), path.Dir(c.workDirectory)} {
+		if strings.HasPrefix(requestedPath, directory+"/") {
+			return false
+		}
+	}
+	firstName, _, _ := strings.Cut(name, "/")
+	ancestor := strings.TrimSuffix(missingPath, name)
+	return ancestor == "/" || bytes.Contains(c.program, []byte(requestedPath)) && path.IsAbs(requestedPath) || unix.Access(ancestor+firstName, unix.F_OK) == nil
 }
 
 func (c *call) addMissingScratchFile(missingPath string, use pathUse, search Search) {
