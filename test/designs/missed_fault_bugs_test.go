@@ -38,3 +38,21 @@ func TestQuickSuiteFindsMissedFaultBugs(t *testing.T) {
 		})
 	}
 }
+
+// The check of the workload finds this bug, but a user's script may lack such a check.
+func TestHoleOverTheWriteOfAKilledRankIsAFileSystemFinding(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	arguments := []string{"-j", "2", "--skip-fix-tests", "--faults", "rank-kill", "../../internal/input/suite/killed_ranks/hole-after-a-write.star"}
+	if result := runCheck(t, mutants.Mutant{}, arguments...)[0]; len(result.Findings) > 0 || !result.IsFullyEvaluated() {
+		t.Fatalf("the unchanged build is %s with the findings %+v, expected a pass", result.GetVerdict(), result.Findings)
+	}
+	bug := laterFaultBugs[slices.IndexFunc(laterFaultBugs, func(bug mutants.Mutant) bool { return bug.Name == "expired-write-not-discarded" })]
+	findings := runCheck(t, bug, arguments...)[0].Findings
+	var violation error
+	if !slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Layer == string(mutants.FilesystemFinding) }) {
+		requireExpectedFinding(t, bug, findings)
+		violation = errors.New("only the application has a finding, expected one of the file system")
+	}
+	testutil.ExpectKnownBug(t, "the contract permits the bytes of a killed rank's write in a later hole", violation)
+}
