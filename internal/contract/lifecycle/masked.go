@@ -41,9 +41,8 @@ func (r *Runner) buildContinuedProgram(skippedSources []string) (program task.Pr
 	return program, err
 }
 
-// searchMaskedFailures adds the findings that those of the first crashes hide, and the damage of restart in their witnesses.
+// searchMaskedFailures adds the findings that those of the first crashes hide.
 func (s *search) searchMaskedFailures(known []report.Finding) {
-	s.addRestartDamage(known)
 	// A finding of a lower layer explains any failure of the check in its states.
 	isLower := func(found report.Finding) bool { return found.Layer != string(task.Application) }
 	if len(known) == 0 || slices.ContainsFunc(known, isLower) || s.program.BuildContinuedOracle == nil || s.err != nil {

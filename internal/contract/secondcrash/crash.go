@@ -96,7 +96,9 @@ func (c *crash) countUsedVariables() variableCounts {
 
 func (c *crash) isExhausted() bool { return c.countUsedVariables().exceedsCounts(c.variableCounts) }
 
-func (c *crash) IsVoid() bool { return c.isExhausted() || c.cases != nil || c.needsSingleRanks }
+func (c *crash) IsVoid() bool {
+	return c.isExhausted() || c.cases != nil || c.needsSingleRanks || c.onlyLogsChanges && c.changes != nil
+}
 
 func (c *crash) AcceptsCases() bool { return !c.isCase }
 

@@ -31,6 +31,8 @@ type scope struct {
 	// selection is True, or an element of crash.cases.
 	selection guard.Guard
 	isCase    bool
+	// onlyLogsChanges ends the exploration at the second crash.
+	onlyLogsChanges bool
 	// reserved are the variables of the ranks that have restarted earlier.
 	reserved variableCounts
 }
