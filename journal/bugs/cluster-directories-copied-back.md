@@ -8,6 +8,8 @@
   election all that earlier leaders have committed, and a quorum read shows that no later leader exists. So a higher revision of another leadership proves a loss, and
   never occurs within the promises. The comparison is with the revision at the election, so the progress of the new history hides nothing. The followers adopt the
   result. Backups and revocations still work. `cluster restore` compares the ledger with the revision that each blob directory records.
+- **Failed attempt:** a proof in memory only. The independent test of the cluster at fb13d592 waited until the aging of jobs had passed the observed revision, and a restart then
+  ended the refusal. Each election also raises the revision, so each coordinator saves the proof in `ledger-rollback.txt`. It no longer ages or abandons jobs meanwhile.
 - **Rejected:** the inode numbers of a directory, which change when an operator moves it and stay in a snapshot of the file system. The word of a client, because any
   developer could then stop the cluster. The existing revision file of a storage node as a reason to stop, because it can be of a history that 71c2008 has abandoned.
 - **Cost:** one small call per node in 2 s, and one synced file if the ledger has changed. A stolen worker credential can stop the service. The file is new, with version 1;

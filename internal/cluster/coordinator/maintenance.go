@@ -69,6 +69,9 @@ func (s *Server) removeDeadSources(ctx context.Context, _ time.Duration) {
 }
 
 func (s *Server) advanceScheduler(ctx context.Context, elapsed time.Duration) {
+	if s.getRollbackError() != nil { // All workers are refused, so the scheduler would abandon each job.
+		return
+	}
 	var commands []ledger.Command
 	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error { // A follower has nothing to do.
 		commands = current.AdvanceClock(elapsed)
@@ -90,7 +93,8 @@ type ledgerObservation struct {
 // expireJobs counts the time since its previous call, and removes the jobs that are past retention. Each storage node
 // then collects their blobs. It runs on one goroutine.
 func (s *Server) expireJobs(ctx context.Context, _ time.Duration) {
-	if previous := s.agingStart; !previous.observedAt.IsZero() && readLedger(s.machine, (*ledger.Ledger).NeedsAging) {
+	if previous := s.agingStart; !previous.observedAt.IsZero() && s.getRollbackError() == nil &&
+		readLedger(s.machine, (*ledger.Ledger).NeedsAging) {
 		aging := ledger.Aging{
 			Revision: previous.revision, Elapsed: min(time.Since(previous.observedAt), maximumAgingStep), Retention: s.config.Retention,
 		}

@@ -49,7 +49,7 @@ func TestStoredObservationStopsAClusterThatWasCopiedBack(t *testing.T) {
 			for index := range 10 { // The new history passes the observed revision.
 				c.submitTrace(fmt.Sprint("new ", index))
 			}
-			c.startMonitor(directory, c.authority.GetClusterID())
+			stopMonitor = c.startMonitor(directory, c.authority.GetClusterID())
 			httpClient := api.NewHTTPClient(c.issueCredential(credentials.Developer, "ada").NewClientTLS(credentials.Coordinator))
 			defer httpClient.CloseIdleConnections()
 			for _, node := range c.nodes {
@@ -59,6 +59,30 @@ func TestStoredObservationStopsAClusterThatWasCopiedBack(t *testing.T) {
 				})
 			}
 			c.saveBackup() // The jobs of the new history can be kept.
+
+			stopMonitor()
+			for _, node := range c.nodes {
+				c.waitUntil("each coordinator has saved the proof", func() bool {
+					_, err := os.Stat(filepath.Join(node.config.DataDirectory, "ledger-rollback.txt"))
+					return err == nil
+				})
+			}
+			c.copyDirectories(c.nodes, "", ".unused")
+			for _, node := range c.nodes {
+				c.waitUntil("each coordinator refuses after a restart", func() bool {
+					_, err := api.GetJobs.Call(c.ctx, httpClient, node.config.Address, api.JobQuery{})
+					return err != nil && strings.Contains(err.Error(), rollbackMessage)
+				})
+			}
+
+			for _, node := range c.nodes {
+				node.stop()
+				requireNoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "ledger-rollback.txt")))
+			}
+			for _, node := range c.nodes {
+				c.startNode(node)
+			}
+			c.submitTrace("after the loss is accepted")
 		})
 	}
 }

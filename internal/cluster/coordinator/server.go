@@ -226,6 +226,9 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 		return nil, err
 	}
 	s = &Server{config: config}
+	if err := s.loadRollback(); err != nil {
+		return nil, err
+	}
 	if s.build, err = job.GetBuildHash(); err != nil {
 		return nil, err
 	}
