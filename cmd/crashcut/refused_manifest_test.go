@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,4 +31,24 @@ func TestBatchDoesNotPassAfterARefusedManifest(t *testing.T) {
 		t.Fatal("the submission has succeeded, expected a refusal")
 	}
 	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, "missing0.star", "999 other arguments")
+}
+
+func TestRefusedManifestRecordsEachSeed(t *testing.T) {
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	w.startCluster()
+	if err := os.Mkdir(filepath.Join(w.directory, "scripts"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	w.writeFile("scripts/a.star", "def run(io, rank):\n    io.mkdir('/a')\n")
+	for index, argument := range []string{"scripts/a.star", "scripts"} {
+		batch := fmt.Sprint("night", index)
+		w.runCommand(2, "submit", "--detach", "--batch", batch, argument, "--seed", "1", "--seeds", "3", "--label", strings.Repeat("x", 1100))
+		for _, seed := range []string{"1", "3"} {
+			w.runCommand(0, "submit", "--detach", "--batch", batch, argument, "--seed", seed)
+			w.requireText(w.runCommand(3, "wait", "--batch", batch).stderr, "longer than")
+		}
+		w.runCommand(0, "submit", "--detach", "--batch", batch, argument, "--seed", "1", "--seeds", "3")
+		w.runCommand(0, "wait", "--batch", batch)
+	}
 }

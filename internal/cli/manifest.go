@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ type manifestBuilder struct {
 	workingDirectory, root, contract string
 	// formerEntries follow Entries as far as the manifest has room.
 	formerEntries []api.Entry
-	// argumentEntries has one entry per argument or suite. Each repetition of the command replaces them.
+	// argumentEntries has one entry per seed of an argument, and per suite. Each repetition of the command replaces them.
 	argumentEntries []api.Entry
 }
 
@@ -84,18 +85,33 @@ func (b *manifestBuilder) removeFaultsEntries(source input.Source, traceContract
 	}
 }
 
+// listSeedEntries returns an entry of path for each seed. Any path but a trace may be or contain a workload.
+func (b *manifestBuilder) listSeedEntries(path string, failure error, inputs inputFlags) (entries []api.Entry) {
+	for index := range uint64(inputs.seedCount) {
+		source := input.Source{Path: path, Seed: inputs.seed + index}
+		if entries = append(entries, b.newEntry(source, failure)); source.IsTrace() {
+			break
+		}
+	}
+	return entries
+}
+
 // addPath adds the entries of an argument or a file that gives no source. failure is nil if it needs no job.
 func (b *manifestBuilder) addPath(path string, failure error, inputs inputFlags) {
-	for _, source := range (input.Source{Path: path, Seed: inputs.seed}).ExpandSeeds(inputs.seedCount) {
-		b.Entries = append(b.Entries, b.newEntry(source, failure))
+	entries := b.listSeedEntries(path, failure, inputs)
+	if failure == nil && !(input.Source{Path: path}).IsWorkload() { // A directory counts once toward the size of the manifest.
+		entries, b.formerEntries = entries[:1], append(b.formerEntries, entries[1:]...)
 	}
+	b.Entries = append(b.Entries, entries...)
 }
 
 // addArguments adds the entries for all that the arguments name besides their sources. It returns an error if
 // the manifest is too large.
 func (b *manifestBuilder) addArguments(arguments []string, sources []input.Source, failures []error, inputs inputFlags) error {
 	for _, argument := range arguments {
-		b.argumentEntries = append(b.argumentEntries, b.newEntry(input.Source{Path: argument, Seed: inputs.seed}, nil))
+		entries := b.listSeedEntries(argument, nil, inputs)
+		slices.Reverse(entries) // If commitRejections keeps only the first, a submission with fewer seeds does not clear it.
+		b.argumentEntries = append(b.argumentEntries, entries...)
 	}
 	for _, source := range sources {
 		if source.Suite != "" {
@@ -131,7 +147,7 @@ func (b *manifestBuilder) commitRejections(ctx context.Context, submitter *submi
 	}
 	_, err := submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries})
 	if isDefiniteRefusal(err) && len(entries) > 1 {
-		entries[0].Error = fmt.Sprintf("submit it again with the %d other arguments of its command: %.200s", len(entries)-1, cause)
+		entries[0].Error = fmt.Sprintf("submit it again with the %d other arguments and seeds of its command: %.200s", len(entries)-1, cause)
 		_, err = submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries[:1]})
 	}
 	return err

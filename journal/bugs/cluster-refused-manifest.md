@@ -5,6 +5,8 @@
 - **Cause:** the refusal of a whole request left nothing in the batch.
 - **Fix:** after each definite refusal, `submit` commits a rejected entry per argument, without the attributes of the jobs. If that is refused too, it commits one for the
   first argument. Such a request may fill 125% of the ledger's limits, which no other request can.
+- **Failed attempt:** entries with the first seed only, which one submission without `--seeds` cleared (the independent test of the cluster at fb13d592). A file or
+  directory now has one per seed.
 - **Limit:** in the last case, a submission of the first argument alone clears the entry; its text names the number of the others. Beyond 125%, `submit` says that the batch
   has no record. Jobs that started before the refusal remain `unlisted`.
-- **Test:** `TestBatchDoesNotPassAfterARefusedManifest`.
+- **Test:** `TestBatchDoesNotPassAfterARefusedManifest`, `TestRefusedManifestRecordsEachSeed`.
