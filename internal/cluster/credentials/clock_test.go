@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -15,8 +16,10 @@ func TestHandshakeWorksWithAClockThatIsBehind(t *testing.T) {
 	server := testutil.RequireValue(authority.Issue(Coordinator, "coordinator"))(t)
 	member := testutil.RequireValue(authority.Issue(Developer, "ada"))(t)
 	foreign := testutil.RequireValue(createAuthority().Issue(Developer, "ada"))(t)
+	limited := testutil.RequireValue(authority.IssueIdentity(Identity{Role: Developer, Name: "bob"}, 12*time.Hour))(t)
+	renewed := testutil.RequireValue(authority.Renew(member))(t)
 	synctest.Test(t, func(t *testing.T) { // Its clock starts in the year 2000.
-		for credential, expected := range map[*Credential]bool{member: true, foreign: false, nil: false} {
+		for credential, expected := range map[*Credential]bool{member: true, renewed: true, limited: false, foreign: false, nil: false} {
 			config := member.NewClientTLS(Coordinator)
 			if config.GetClientCertificate = nil; credential != nil {
 				config.GetClientCertificate = credential.getClientCertificate

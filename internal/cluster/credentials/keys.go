@@ -72,13 +72,15 @@ func (c *Credential) verifyClient(connection tls.ConnectionState) error {
 	return c.verifyPeer(connection, x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 }
 
-// verifyPeer accepts a certificate before its start. None is issued for the future, so this machine's clock is then behind.
+// verifyPeer accepts a certificate with MaximumLifetime before its start, because this machine's clock may be behind. The
+// issuer's may instead have been ahead, so that would extend a shorter lifetime without a bound.
 func (c *Credential) verifyPeer(connection tls.ConnectionState, options x509.VerifyOptions) error {
 	options.Roots, options.CurrentTime = c.getKeys().rootPool, time.Now()
-	if start := connection.PeerCertificates[0].NotBefore; options.CurrentTime.Before(start) {
-		options.CurrentTime = start
+	leaf := connection.PeerCertificates[0]
+	if options.CurrentTime.Before(leaf.NotBefore) && leaf.NotAfter.Sub(leaf.NotBefore) >= clockSkewAllowance+MaximumLifetime {
+		options.CurrentTime = leaf.NotBefore
 	}
-	if _, err := connection.PeerCertificates[0].Verify(options); err != nil {
+	if _, err := leaf.Verify(options); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: connection.PeerCertificates, Err: err}
 	}
 	return nil
