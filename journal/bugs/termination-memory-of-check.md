@@ -5,6 +5,8 @@
 - **Cause:** only a worker's sandboxes were measured.
 - **Fix:** `check` sums the anonymous memory of its process tree every 250 ms. Above seven eighths of the machine's or control group's memory, it stops the running units and
   repeats each alone. So only a unit that needs that much by itself fails, and its job is `incomplete`. The memory of other programs does not count, so load changes no result.
+- **Failed attempt:** a repetition beside the idle processes of other jobs, which left jobs `incomplete` that fit alone (the independent test of the cluster at fb13d592).
+  It now waits for the preparation of jobs and the prefetch, and ends all idle processes first.
 - **Cost:** the polls, and the repeated units. A job that needs the last eighth, or swap, no longer completes.
 - **Limit:** a computation in the process of `check` continues until it tests its context. Control groups of version 1 are not read.
-- **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`.
+- **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestIdleProcessesDoNotCountAgainstARepeatedUnit`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`.

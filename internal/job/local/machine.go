@@ -119,6 +119,10 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	runner.Table = table
 	limiter := &memoryLimiter{limitBytes: getMemoryLimit(os.DirFS("/"))}
 	limiter.measureMemory = func() int64 { return sandbox.MeasureProcessTree(os.Getpid()) }
+	limiter.releaseMemory = func() {
+		table.waitForPrefetch()
+		runner.Processes.StopIdleProcesses()
+	}
 	go limiter.monitorMemory(prefetchContext)
 	execute := limiter.wrapExecutor(runner.Execute)
 	if m.cache != nil {
@@ -131,16 +135,18 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	jobs := deduplicator{pool: pool, candidates: map[candidateKey][]candidate{}}
 	defer jobs.waiters.Wait()
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
+		limiter.admission.RLock()
 		prepared, err := preparer.Prepare(ctx, source)
 		if err == nil {
 			prepared.Spec.Trace, err = m.addFiles(prepared)
 		}
+		if err == nil && len(sources) < parallelism {
+			table.startPrefetch(prefetchContext, prepared.Spec)
+		}
+		limiter.admission.RUnlock()
 		if err != nil {
 			observer.RejectSource(index, source, err)
 			return
-		}
-		if len(sources) < parallelism {
-			table.startPrefetch(prefetchContext, prepared.Spec)
 		}
 		jobs.addJob(prepared, func(jobReport report.Report) {
 			spec := prepared.Spec.Resolve(&jobReport.Summary)

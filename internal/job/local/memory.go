@@ -44,7 +44,9 @@ func getMemoryLimit(root fs.FS) int64 {
 type memoryLimiter struct {
 	limitBytes    int64
 	measureMemory func() int64
-	// admission is held exclusively for a repetition, and otherwise shared.
+	// releaseMemory, unless nil, precedes a repetition. It frees what other units have left, such as their idle processes.
+	releaseMemory func()
+	// admission is held exclusively for a repetition, and shared for any other unit or the preparation of a job.
 	admission sync.RWMutex
 	// cancellations has the *context.CancelCauseFunc of each running unit as a key.
 	cancellations sync.Map
@@ -81,18 +83,21 @@ func (l *memoryLimiter) enforceLimit() {
 // wrapExecutor requires that execute returns the cause of its context's end.
 func (l *memoryLimiter) wrapExecutor(execute ExecuteFunc) ExecuteFunc {
 	return func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
-		executeLocked := func(lock sync.Locker) (job.Result, error) {
+		executeLocked := func(lock sync.Locker, prepare func()) (job.Result, error) {
 			lock.Lock()
 			defer lock.Unlock()
+			if prepare != nil {
+				prepare()
+			}
 			unitContext, cancel := context.WithCancelCause(ctx)
 			defer cancel(nil)
 			l.cancellations.Store(&cancel, true)
 			defer l.cancellations.Delete(&cancel)
 			return execute(unitContext, spec, unit)
 		}
-		result, err := executeLocked(l.admission.RLocker())
+		result, err := executeLocked(l.admission.RLocker(), nil)
 		if errors.Is(err, errMemoryLimit) {
-			return executeLocked(&l.admission)
+			return executeLocked(&l.admission, l.releaseMemory)
 		}
 		return result, err
 	}

@@ -49,6 +49,19 @@ func TestOnlyAUnitThatExceedsTheMemoryAloneFails(t *testing.T) {
 	})
 }
 
+func TestIdleProcessesDoNotCountAgainstARepeatedUnit(t *testing.T) {
+	idleBytes, attemptCount := int64(60), 0
+	limiter := &memoryLimiter{limitBytes: 100, measureMemory: func() int64 { return idleBytes + 60 }, releaseMemory: func() { idleBytes = 0 }}
+	execute := limiter.wrapExecutor(func(ctx context.Context, _ job.Spec, _ job.Unit) (job.Result, error) {
+		attemptCount++
+		limiter.enforceLimit()
+		return job.Result{}, context.Cause(ctx)
+	})
+	if _, err := execute(t.Context(), job.Spec{}, job.Unit{}); err != nil || attemptCount != 2 {
+		t.Errorf("the unit has the error %v after %d attempts, expected none after 2", err, attemptCount)
+	}
+}
+
 func TestMemoryLimitFollowsTheSmallestControlGroup(t *testing.T) {
 	root := fstest.MapFS{
 		"proc/self/cgroup":             {Data: []byte("1:cpu:/other\n0::/a/b\n")},

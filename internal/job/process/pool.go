@@ -140,6 +140,16 @@ func (p *Pool) StopSurplusProcesses(keptKey string) {
 	}
 }
 
+// StopIdleProcesses returns when all idle and retired processes have exited. No process may be in use meanwhile.
+func (p *Pool) StopIdleProcesses() {
+	p.mutex.Lock()
+	for len(p.idle) > 0 {
+		p.retireProcess(0)
+	}
+	p.mutex.Unlock()
+	p.retirements.Wait()
+}
+
 // removeIdleProcess requires p.mutex.
 func (p *Pool) removeIdleProcess(index int) *Process {
 	removed := p.idle[index]
