@@ -75,21 +75,23 @@ func (s *Scheduler) findIdleHolder(active *activeJob) (best *worker) {
 
 // selectSession returns the session below parent that gets the next grant, when w is the next idle worker. parent has a ready job.
 func (s *Scheduler) selectSession(parent *share, w *worker) *share {
-	due := parent.findDueChild(s.now)
+	due := parent.findDueChild(w.engine, s.now)
 	if due == nil {
 		return parent
 	}
 	best, target := due, due.nextTarget
 	bestAffinity, hasManyHolders := w.getTargetAffinity(target), len(s.holders[target]) >= minimumHolderCount
-	mayWait := due.leaseCount > 0 && (bestAffinity == 0 || hasManyHolders) || hasManyHolders && s.now-due.satisfiedAt <= holderTimeout
+	dueCount := due.getUsage(w.engine).leaseCount
+	mayWait := dueCount > 0 && (bestAffinity == 0 || hasManyHolders) || hasManyHolders && s.now-due.satisfiedAt <= holderTimeout
 	// A share for which a unit on w was preempted is never passed over.
 	if mayWait && bestAffinity < 2 && w.awaitsCommitsUntil <= s.now {
 		for _, child := range parent.children {
-			if child.readyJobCount == 0 || child.leaseCount > getLeaseLimit(due) || bestAffinity == 2 && child.nextTarget != w.lastTarget {
+			if child.readyJobCount == 0 || child.getUsage(w.engine).leaseCount > getLeaseLimit(dueCount) ||
+				bestAffinity == 2 && child.nextTarget != w.lastTarget {
 				continue
 			}
 			affinity := w.getTargetAffinity(child.nextTarget)
-			if affinity > bestAffinity || affinity == bestAffinity && child.compareClaims(best, s.now) < 0 {
+			if affinity > bestAffinity || affinity == bestAffinity && child.compareClaims(best, w.engine, s.now) < 0 {
 				best, bestAffinity = child, affinity
 			}
 		}
@@ -97,9 +99,9 @@ func (s *Scheduler) selectSession(parent *share, w *worker) *share {
 	return s.selectSession(best, w)
 }
 
-// getLeaseLimit returns the most leases with which a sibling may precede the share due. Their difference is
+// getLeaseLimit returns the most leases with which a sibling may precede a share with dueCount. Their difference is
 // about the number of finished units that are being committed.
-func getLeaseLimit(due *share) int { return due.leaseCount + 1 + due.leaseCount/4 }
+func getLeaseLimit(dueCount int) int { return dueCount + 1 + dueCount/4 }
 
 // updateNextTarget follows a change of the ready jobs of the share, whose children are up to date.
 func (s *share) updateNextTarget() {

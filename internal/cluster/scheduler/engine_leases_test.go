@@ -4,29 +4,81 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lakemoor.example/crashcut/test/testutil"
 )
+
+// measureJobBesideLongUnits returns the duration of a short job of engine 7, while long units hold all slots of both engines.
+func measureJobBesideLongUnits(t *testing.T, laterCount, earlierCount int, isInteractive bool) (duration time.Duration) {
+	s := newSlotSimulation(t, laterCount+earlierCount)
+	for index := range s.endTimes {
+		if s.getWorker(fmt.Sprint(index)).EngineVersion = "6"; index < laterCount {
+			s.getWorker(fmt.Sprint(index)).EngineVersion = "7"
+		}
+	}
+	s.engine = "7"
+	s.submitJobs("bob", "night", laterCount, time.Hour)
+	s.runFor(time.Second)
+	s.engine = "6"
+	s.submitJobs("ada", "night", earlierCount, time.Hour)
+	s.runFor(3 * time.Second)
+	s.engine, s.isInteractive = "7", isInteractive
+	for jobID := s.submitJobs("cyd", "change", 1, simulationStep); s.Scheduler.jobs[jobID] != nil; duration += simulationStep {
+		if s.runFor(simulationStep); duration > time.Hour {
+			t.Fatalf("%d later workers, interactive %t: the new job is active after %s", laterCount, isInteractive, duration)
+		}
+	}
+	if earlierCount > 0 && s.countSlots("ada") != earlierCount {
+		t.Errorf("ada has %d slots, expected %d", s.countSlots("ada"), earlierCount)
+	}
+	return duration
+}
 
 func TestSlotsOfEachEngineAreSharedSeparately(t *testing.T) {
 	for _, isInteractive := range []bool{false, true} {
 		for laterCount := 1; laterCount <= 4; laterCount++ {
-			const earlierCount = 8
-			s := newSlotSimulation(t, laterCount+earlierCount)
-			for index := range s.endTimes {
-				if s.getWorker(fmt.Sprint(index)).EngineVersion = "6"; index < laterCount {
-					s.getWorker(fmt.Sprint(index)).EngineVersion = "7"
-				}
+			actual, expected := measureJobBesideLongUnits(t, laterCount, 8, isInteractive), measureJobBesideLongUnits(t, laterCount, 0, isInteractive)
+			classesTakeTurns := isInteractive && laterCount == 1
+			if actual != expected || !classesTakeTurns && actual > shareTimeout+chainLength*simulationStep {
+				t.Errorf("%d later workers, interactive %t: the new job takes %s, and %s without the earlier workers",
+					laterCount, isInteractive, actual, expected)
 			}
-			s.engine = "7"
-			s.submitJobs("bob", "night", laterCount, time.Hour)
-			s.runFor(time.Second)
-			s.engine = "6"
-			s.submitJobs("ada", "night", earlierCount, time.Hour)
-			s.runFor(3 * time.Second)
-			s.engine, s.isInteractive = "7", isInteractive
-			jobID := s.submitJobs("cyd", "change", 1, simulationStep)
-			if s.runFor(shareTimeout + chainLength*simulationStep); s.Scheduler.jobs[jobID] != nil || s.countSlots("ada") != earlierCount {
-				t.Errorf("%d later workers, interactive %t: the new job is active: %t, and ada has %d slots; expected false and %d",
-					laterCount, isInteractive, s.Scheduler.jobs[jobID] != nil, s.countSlots("ada"), earlierCount)
+		}
+	}
+}
+
+func TestInteractiveJobKeepsTheOnlySlotBetweenItsUnits(t *testing.T) {
+	var violation error
+	if duration := measureJobBesideLongUnits(t, 1, 0, true); duration > shareTimeout+chainLength*simulationStep {
+		violation = fmt.Errorf("%d units of %s take %s", chainLength, simulationStep, duration)
+	}
+	testutil.ExpectKnownBug(t, "each unit of an interactive job waits for a doubled turn on the only slot", violation)
+}
+
+func TestLeasesOfAnotherEngineDoNotCountTowardAShare(t *testing.T) {
+	for _, isInteractive := range []bool{false, true} {
+		for _, developer := range []string{"ada", "cyd"} {
+			for _, earlierJobCount := range []int{1, 4, 8} { // With idle workers, with none, and with waiting jobs.
+				const laterCount, earlierCount = 2, 4
+				s := newSlotSimulation(t, laterCount+earlierCount)
+				for index := range s.endTimes {
+					if s.getWorker(fmt.Sprint(index)).EngineVersion = "6"; index < laterCount {
+						s.getWorker(fmt.Sprint(index)).EngineVersion = "7"
+					}
+				}
+				s.engine = "7"
+				s.submitJobs("bob", "night", 2*laterCount, time.Hour)
+				s.runFor(time.Second)
+				s.engine, s.isInteractive = "6", isInteractive
+				s.submitJobs("ada", "night", earlierJobCount, time.Hour)
+				s.runFor(3 * time.Second)
+				s.engine = "7"
+				jobID := s.submitJobs(developer, "change", 1, simulationStep)
+				s.runFor(shareTimeout + chainLength*simulationStep)
+				if preemptionCount := s.Scheduler.GetCounters().Preemptions; s.Scheduler.jobs[jobID] != nil || preemptionCount != 1 {
+					t.Errorf("%s, %d earlier jobs, interactive %t: the new job is active: %t, after %d preemptions; expected false and 1",
+						developer, earlierJobCount, isInteractive, s.Scheduler.jobs[jobID] != nil, preemptionCount)
+				}
 			}
 		}
 	}

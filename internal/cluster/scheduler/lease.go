@@ -24,7 +24,7 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 	s.dequeueUnit(u)
 	l := &lease{unit: u, worker: w, grantedAt: s.now, renewedAt: s.now}
 	u.leases, w.leases = append(u.leases, l), append(w.leases, l)
-	u.job.session.addLeases(+1, 0)
+	u.job.addLeases(+1, 0)
 	u.job.servedAt = s.now
 	if !u.job.isStarted {
 		u.job.isStarted, s.started = true, append(s.started, u.job.record.ID)
@@ -33,10 +33,10 @@ func (s *Scheduler) addLease(u *unit, w *worker) {
 
 func (s *Scheduler) removeLease(l *lease) {
 	l.unit.leases, l.worker.leases = removeElement(l.unit.leases, l), removeElement(l.worker.leases, l)
-	l.unit.job.session.addLeases(-1, 0)
+	l.unit.job.addLeases(-1, 0)
 	developer, duration := l.unit.job.getDeveloper(), s.now-l.grantedAt
 	if l.isPreempted {
-		l.unit.job.session.addLeases(0, -1)
+		l.unit.job.addLeases(0, -1)
 		duration = max(duration, preemptionAge) // A short turn says little about the unit.
 	}
 	s.updateIdleness(l.worker)

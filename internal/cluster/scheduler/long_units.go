@@ -11,7 +11,7 @@ const longUnitAge = 40 * time.Second
 
 // preemptForShortJobs stops the youngest unit of each session whose slots all have long units, if a job without a slot waits.
 // The stopped job then follows all others. The waiting job either progresses or is stopped in turn, so a session of only long
-// units loses about longUnitAge of one slot per job. A session's oldest unit is stopped only if it is the only one, and once per job.
+// units loses about longUnitAge of one slot per job. A session's oldest unit is stopped only if it is the only one.
 func (s *Scheduler) preemptForShortJobs() {
 	overdueBySession := map[*share][]*lease{}
 	overdue := s.listLeases(longUnitAge)
@@ -22,8 +22,7 @@ func (s *Scheduler) preemptForShortJobs() {
 		session := victim.unit.job.session
 		leases := overdueBySession[session]
 		if victim != leases[0] || len(leases) < session.leaseCount || session.preemptedCount > 0 ||
-			(s.now-victim.grantedAt)>>victim.unit.preemptionCount < longUnitAge || len(leases) == 1 && victim.unit.job.hasLongUnits ||
-			!s.isAvailable(victim.worker) {
+			(s.now-victim.grantedAt)>>victim.unit.preemptionCount < longUnitAge || !s.isAvailable(victim.worker) {
 			continue
 		}
 		if slices.ContainsFunc(session.readyJobs, func(waiting *activeJob) bool {

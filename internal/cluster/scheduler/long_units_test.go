@@ -30,3 +30,14 @@ func TestSubmissionOfOnlyLongUnitsLosesLittleTime(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedJobFollowsShortJobsBeyondTheStarvationTimeout(t *testing.T) {
+	const shortJobCount = 100
+	s := newSlotSimulation(t, 1)
+	s.submitJobs("ada", "night", shortJobCount, simulationStep)
+	s.submitJobs("ada", "night", 1, time.Hour)
+	s.runFor(longUnitAge + 3*shortJobCount*chainLength*simulationStep)
+	if activeCount := len(s.Scheduler.jobs); activeCount != 1 || s.countSlots("ada") != 1 {
+		t.Errorf("%d jobs are active on %d slots, expected the long one on 1", activeCount, s.countSlots("ada"))
+	}
+}

@@ -29,23 +29,28 @@ func (s *Scheduler) preemptUnits() {
 		return
 	}
 	s.root.updateDeficits(s.now)
-	s.preemptForInteractiveClass()
+	for _, usage := range s.root.usages {
+		s.preemptForInteractiveClass(usage.engine)
+	}
 	if s.now >= s.nextPreemptionAt {
-		turn := s.getTurnDuration()
-		s.hasShortTurns = turn < api.BusyHeartbeatInterval
-		s.rebalanceChildren(&s.root, s.listLeases(turn), turn)
+		s.hasShortTurns = false
+		for _, usage := range s.root.usages {
+			turn := s.getTurnDuration(usage.engine)
+			s.hasShortTurns = s.hasShortTurns || turn < api.BusyHeartbeatInterval
+			s.rebalanceChildren(&s.root, usage.engine, selectEngineLeases(s.listLeases(turn), usage.engine), turn)
+		}
 	}
 	s.preemptForShortJobs()
 }
 
 // getTurnDuration divides rotationPeriod among the developers who wait without a slot, as a time-sharing kernel does.
 // Each turn also lasts until its worker's next heartbeat.
-func (s *Scheduler) getTurnDuration() time.Duration {
+func (s *Scheduler) getTurnDuration(engine string) time.Duration {
 	turnCount := 1
 	for _, class := range s.root.children { // Developers take turns only on the slots of their class.
-		waitingCount, slotCount := 0, max(1, class.leaseCount)
+		waitingCount, slotCount := 0, max(1, class.getUsage(engine).leaseCount)
 		for _, developer := range class.children {
-			if developer.leaseCount == 0 && developer.readyJobCount > 0 {
+			if usage := developer.getUsage(engine); usage.leaseCount == 0 && usage.readyJobCount > 0 {
 				waitingCount++
 			}
 		}
@@ -72,64 +77,68 @@ func (s *Scheduler) listLeases(minimumAge time.Duration) (leases []*lease) {
 }
 
 // preemptForInteractiveClass stops the youngest units of the batch class, whose oldest keep its half of the slots.
-func (s *Scheduler) preemptForInteractiveClass() {
+func (s *Scheduler) preemptForInteractiveClass(engine string) {
 	claimant, owner := s.root.childrenByKey[interactiveClass], s.root.childrenByKey[batchClass]
-	if claimant == nil || owner == nil || claimant.readyJobCount == 0 {
+	if claimant == nil || owner == nil || claimant.getUsage(engine).readyJobCount == 0 {
 		return
 	}
-	entitlement := s.root.getEntitlement()
-	waitingUnits := claimant.appendReadyUnits(nil, entitlement-claimant.leaseCount)
-	overdue, surplusByEngine := s.listLeases(api.BusyHeartbeatInterval), map[string][]*lease{}
-	for engine := range s.engineCounts {
-		_, leaseCount := s.countEngineLeases(&s.root, engine)
-		surplusByEngine[engine] = s.listSurplusLeases(&s.root, selectEngineLeases(overdue, engine), max(1, leaseCount-max(1, leaseCount/2)))
-		slices.Reverse(surplusByEngine[engine])
-	}
-	for _, waiting := range waitingUnits[min(owner.preemptedCount, len(waitingUnits)):] {
-		isEligible, surplus := s.newEligibilityTest(waiting), surplusByEngine[waiting.job.record.EngineVersion]
-		if index := slices.IndexFunc(surplus, func(l *lease) bool {
-			return !l.isPreempted && l.worker.hasEngine(waiting.job) && isEligible(l.worker)
-		}); index >= 0 && owner.leaseCount-owner.preemptedCount > 1 {
+	entitlement, owned := s.root.getEntitlement(engine), owner.getUsage(engine)
+	waitingUnits := claimant.appendReadyUnits(nil, engine, entitlement-claimant.getUsage(engine).leaseCount)
+	overdue := selectEngineLeases(s.listLeases(api.BusyHeartbeatInterval), engine)
+	surplus := s.listSurplusLeases(&s.root, overdue, max(1, s.root.getUsage(engine).leaseCount-entitlement))
+	slices.Reverse(surplus)
+	for _, waiting := range waitingUnits[min(owned.preemptedCount, len(waitingUnits)):] {
+		isEligible := s.newEligibilityTest(waiting)
+		index := slices.IndexFunc(surplus, func(l *lease) bool { return !l.isPreempted && isEligible(l.worker) })
+		if index >= 0 && owned.leaseCount-owned.preemptedCount > 1 {
 			s.preemptLease(surplus[index], owner)
 		}
 	}
 }
 
-// getEntitlement returns the number of slots that each child of the share may claim.
-func (s *share) getEntitlement() int {
+// getEntitlement returns the number of slots of engine that each child of the share may claim.
+func (s *share) getEntitlement(engine string) int {
 	activeCount := 0
 	for _, child := range s.children {
-		if child.leaseCount+child.readyJobCount > 0 {
+		if usage := child.getUsage(engine); usage.leaseCount+usage.readyJobCount > 0 {
 			activeCount++
 		}
 	}
-	return max(1, s.leaseCount/max(1, activeCount))
+	return max(1, s.getUsage(engine).leaseCount/max(1, activeCount))
 }
 
 // updateDeficits sets satisfiedAt in the descendants that wait for no slot to which they are entitled.
 func (s *share) updateDeficits(now time.Duration) {
-	entitlement := s.getEntitlement()
+	entitlements := make([]int, len(s.usages))
+	for index, usage := range s.usages {
+		entitlements[index] = s.getEntitlement(usage.engine)
+	}
 	for _, child := range s.children {
-		if child.readyJobCount == 0 || child.peakLeaseCount >= entitlement {
+		hasDeficit := false
+		for index, entitlement := range entitlements {
+			usage := child.getUsage(s.usages[index].engine)
+			hasDeficit = hasDeficit || usage.readyJobCount > 0 && usage.peakLeaseCount < entitlement
+			usage.peakLeaseCount = usage.leaseCount
+		}
+		if !hasDeficit {
 			child.satisfiedAt = now
 		}
-		child.peakLeaseCount = child.leaseCount
 		child.updateDeficits(now)
 	}
 }
 
-// rebalanceChildren preempts for the descendants of parent. overdue has the leases below parent that have
+// rebalanceChildren preempts for the descendants of parent. overdue has the leases of engine below parent that have
 // lasted for turn, youngest first.
-func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease, turn time.Duration) {
-	if len(overdue) == 0 || parent.readyJobCount == 0 || len(parent.children) == 0 {
+func (s *Scheduler) rebalanceChildren(parent *share, engine string, overdue []*lease, turn time.Duration) {
+	if len(overdue) == 0 || parent.getUsage(engine).readyJobCount == 0 || len(parent.children) == 0 {
 		return
 	}
-	entitlement := parent.getEntitlement()
+	entitlement := parent.getEntitlement(engine)
 	for _, child := range parent.children {
 		if s.now-child.satisfiedAt < deficitTimeout {
 			continue
 		}
-		for _, waiting := range child.appendReadyUnits(nil, entitlement-child.leaseCount) {
+		for _, waiting := range child.appendReadyUnits(nil, engine, entitlement-child.getUsage(engine).leaseCount) {
 			if victim := s.selectVictim(child, waiting, overdue, entitlement, turn); victim != nil {
 				s.preemptLease(victim, parent.findChild(victim))
 				s.nextPreemptionAt = s.now + min(preemptionInterval, turn)
@@ -144,30 +153,20 @@ func (s *Scheduler) rebalanceChildren(parent *share, overdue []*lease, turn time
 		overdueByChild[child] = append(overdueByChild[child], l)
 	}
 	for _, child := range parent.children {
-		s.rebalanceChildren(child, overdueByChild[child], turn)
+		s.rebalanceChildren(child, engine, overdueByChild[child], turn)
 	}
 }
 
 // selectVictim returns the lease that yields its slot to the unit waiting of the share claimant, or nil.
 func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int, turn time.Duration) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
-	leaseCount := parent.leaseCount
-	if engine := waiting.job.record.EngineVersion; s.engineCounts[engine] < len(s.workers) {
-		var countsByChild map[*share]int
-		countsByChild, leaseCount = s.countEngineLeases(parent, engine)
-		claimantCount := countsByChild[claimant]
-		delete(countsByChild, claimant)
-		overdue, entitlement = selectEngineLeases(overdue, engine), max(1, leaseCount/(len(countsByChild)+1))
-		if claimantCount >= entitlement {
-			return nil
-		}
-	}
+	leaseCount := parent.getUsage(waiting.job.record.EngineVersion).leaseCount
 	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
 		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
 			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < turn
 			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
-				l.worker.hasEngine(waiting.job) && isEligible(l.worker) {
+				isEligible(l.worker) {
 				best = l
 			}
 		}
@@ -206,9 +205,9 @@ func (s *Scheduler) preemptLease(l *lease, owner *share) {
 	s.counters.Preemptions++
 	l.unit.preemptionCount++
 	l.isPreempted = true
-	l.unit.job.session.addLeases(0, +1)
+	l.unit.job.addLeases(0, +1)
 	l.worker.awaitsCommitsUntil = s.now + maximumDemotion
-	if owner.leaseCount == owner.preemptedCount && owner != &s.root && owner.parent != &s.root {
+	if usage := owner.getUsage(l.worker.engine); usage.leaseCount == usage.preemptedCount && owner != &s.root && owner.parent != &s.root {
 		owner.demotion = min(max(2*owner.demotion, minimumDemotion), maximumDemotion)
 		owner.demotedUntil = s.now + owner.demotion
 	}
@@ -223,15 +222,18 @@ func (s *share) findChild(l *lease) *share {
 	return child
 }
 
-// appendReadyUnits appends the ready units of the subtree until units has maximumCount elements.
-func (s *share) appendReadyUnits(units []*unit, maximumCount int) []*unit {
+// appendReadyUnits appends the ready units of engine in the subtree until units has maximumCount elements.
+func (s *share) appendReadyUnits(units []*unit, engine string, maximumCount int) []*unit {
 	for _, active := range s.readyJobs {
+		if active.record.EngineVersion != engine {
+			continue
+		}
 		for element := active.readyUnits.Front(); element != nil && len(units) < maximumCount; element = element.Next() {
 			units = append(units, element.Value.(*unit))
 		}
 	}
 	for _, child := range s.children {
-		units = child.appendReadyUnits(units, maximumCount)
+		units = child.appendReadyUnits(units, engine, maximumCount)
 	}
 	return units
 }

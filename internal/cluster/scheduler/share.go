@@ -31,15 +31,16 @@ type share struct {
 
 	// These count the jobs and leases of the whole subtree.
 	jobCount, readyJobCount, leaseCount, preemptedCount int
+	// usages has the same counts for each engine version.
+	usages []*engineUsage
 	// expeditedCount is the number of a session's leases that selectExpeditedJob has chosen.
 	expeditedCount int
 	// lastGrant is the sequence number of the latest grant, which breaks ties in round-robin order.
 	// It is negative for the grants of earlier leaders.
 	lastGrant int64
 
-	// peakLeaseCount is the highest leaseCount since updateDeficits, which sets satisfiedAt.
-	peakLeaseCount int
-	satisfiedAt    time.Duration
+	// satisfiedAt is set by updateDeficits.
+	satisfiedAt time.Duration
 	// Until demotedUntil the share loses ties. demotion is that period's length.
 	demotion, demotedUntil time.Duration
 	// unitDuration is the duration of a developer's longest recent lease.
@@ -105,7 +106,11 @@ func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
 	if s.expeditedCount*expeditedInterval > s.leaseCount {
 		return nil
 	}
-	starved := slices.MinFunc(s.readyJobs, func(a, b *activeJob) int { return cmp.Compare(a.servedAt, b.servedAt) })
+	candidates := s.readyJobs // A job with long units is not starved while it follows others, of which a session has finitely many.
+	if count := slices.IndexFunc(candidates, func(active *activeJob) bool { return active.hasLongUnits }); count > 0 {
+		candidates = candidates[:count]
+	}
+	starved := slices.MinFunc(candidates, func(a, b *activeJob) int { return cmp.Compare(a.servedAt, b.servedAt) })
 	if now-starved.servedAt >= starvationTimeout {
 		return starved
 	}
@@ -123,6 +128,7 @@ func (s *share) addReadyJob(active *activeJob) {
 	s.readyJobs = slices.Insert(s.readyJobs, index, active)
 	for node := s; node != nil; node = node.parent {
 		node.readyJobCount++
+		node.getUsage(active.record.EngineVersion).readyJobCount++
 		node.updateNextTarget()
 	}
 }
@@ -131,28 +137,32 @@ func (s *share) removeReadyJob(active *activeJob) {
 	s.readyJobs = removeElement(s.readyJobs, active)
 	for node := s; node != nil; node = node.parent {
 		node.readyJobCount--
+		node.getUsage(active.record.EngineVersion).readyJobCount--
 		node.updateNextTarget()
 	}
 }
 
-func (s *share) addLeases(count, preemptedCount int) {
-	for node := s; node != nil; node = node.parent {
+func (a *activeJob) addLeases(count, preemptedCount int) {
+	for node := a.session; node != nil; node = node.parent {
 		node.leaseCount += count
 		node.preemptedCount += preemptedCount
-		node.peakLeaseCount = max(node.peakLeaseCount, node.leaseCount)
+		usage := node.getUsage(a.record.EngineVersion)
+		usage.leaseCount += count
+		usage.preemptedCount += preemptedCount
+		usage.peakLeaseCount = max(usage.peakLeaseCount, usage.leaseCount)
 	}
 }
 
-// compareClaims is negative if the next slot is due to the share, and not to its sibling other.
-func (s *share) compareClaims(other *share, now time.Duration) int {
-	return cmp.Or(cmp.Compare(s.leaseCount, other.leaseCount), cmp.Compare(max(s.demotedUntil, now), max(other.demotedUntil, now)),
-		cmp.Compare(s.lastGrant, other.lastGrant))
+// compareClaims is negative if the next slot of engine is due to the share, and not to its sibling other.
+func (s *share) compareClaims(other *share, engine string, now time.Duration) int {
+	return cmp.Or(cmp.Compare(s.getUsage(engine).leaseCount, other.getUsage(engine).leaseCount),
+		cmp.Compare(max(s.demotedUntil, now), max(other.demotedUntil, now)), cmp.Compare(s.lastGrant, other.lastGrant))
 }
 
-// findDueChild returns the child with a ready job and the strongest claim, or nil.
-func (s *share) findDueChild(now time.Duration) (due *share) {
+// findDueChild returns the child with a ready job and the strongest claim to a slot of engine, or nil.
+func (s *share) findDueChild(engine string, now time.Duration) (due *share) {
 	for _, child := range s.children {
-		if child.readyJobCount > 0 && (due == nil || child.leaseCount <= due.leaseCount && child.compareClaims(due, now) < 0) {
+		if child.readyJobCount > 0 && (due == nil || child.compareClaims(due, engine, now) < 0) {
 			due = child
 		}
 	}
