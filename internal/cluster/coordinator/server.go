@@ -114,6 +114,8 @@ type Server struct {
 	isolationCount int
 	// minorityCount is the same for those that found that most workers do not reach this leader.
 	minorityCount int
+	// clockTransferStart is the start of the latest clockTransferWindow.
+	clockTransferStart time.Time
 	// checkedIndex is the applied index at the start of the previous call of checkLeaderHealth.
 	checkedIndex atomic.Uint64
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Raft replaces a leader only if the other coordinators lose it. This file transfers the leadership of one that
-// still reaches them, but has a full disk or does not reach the workers; see journal/leadership-transfer.md.
+// still reaches them, but has a full disk or a wrong clock, or does not reach the workers; see journal/leadership-transfer.md.
 const (
 	healthInterval = 500 * time.Millisecond
 	// contactWindow holds one heartbeat of a worker that the leader serves. A worker that it does not
@@ -31,6 +31,8 @@ type peerHealth struct {
 	HasFreeSpace bool `json:"has_free_space"`
 	// WorkerCount is the number of workers from which a request has arrived within contactWindow.
 	WorkerCount int `json:"worker_count"`
+	// UnixSeconds is the coordinator's clock, or 0 from an earlier release.
+	UnixSeconds int64 `json:"unix_seconds,omitempty"`
 }
 
 // contactSet has the time of the last request on each connection. It is safe for concurrent use.
@@ -53,11 +55,19 @@ func (c *contactSet) countContacts() (count int) {
 }
 
 func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
-	return peerHealth{HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts()}, nil
+	return peerHealth{
+		HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts(), UnixSeconds: time.Now().Unix(),
+	}, nil
 }
 
 // selectSuccessor asks the followers for their health, and returns the result of rankSuccessors.
 func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int) {
+	replies := s.collectHealth(ctx)
+	return rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+}
+
+// collectHealth returns the health of each follower by its slot. The other elements are zero.
+func (s *Server) collectHealth(ctx context.Context) []peerHealth {
 	ctx, cancel := context.WithTimeout(ctx, healthInterval)
 	defer cancel()
 	members := s.getStatus().Members
@@ -70,7 +80,7 @@ func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int
 		}
 	}
 	calls.Wait()
-	return rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+	return replies
 }
 
 // rankSuccessors returns the slot of the follower with free space that most workers contact, or -1 if there is none.
@@ -110,8 +120,12 @@ func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
 		s.isolationCount, s.minorityCount = 0, 0
 		return
 	}
-	if slot, followerCount := s.selectSuccessor(ctx); s.observeWorkerCounts(ownCount, queryCount, followerCount) {
+	replies := s.collectHealth(ctx)
+	slot, followerCount := rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+	if s.observeWorkerCounts(ownCount, queryCount, followerCount) {
 		s.transferLeadership(ctx, slot, fmt.Sprintf("%d workers reach the leader, and %d ask a follower for it", ownCount, followerCount))
+	} else {
+		s.transferIfClockDiffers(ctx, replies)
 	}
 }
 
