@@ -8,4 +8,3 @@
 - **Failed attempts:** a total for the solver alone leaves the observation and the formulas unbounded.
 - **Cost:** one more contract graph per job. A script with a check and hundreds of unaligned truncates spends the budget of 12 s, and can be `UNKNOWN` if it relies on `OrdersSector`.
 - **Test:** `TestCostlyVerificationWithdrawsOnlyTheGuaranteesOfSectors`, and the cases `review/record-of-truncate-cycle-does-not-end` and `cluster/truncates-exceed-the-unit-timeout`.
-- **Open:** the exploration of those 500 steps, or of 300 unsynced rewrites of a growing 1 MB file, takes over 200 core-seconds. Most of it is in the long reads of the oracle.

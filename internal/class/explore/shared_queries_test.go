@@ -2,6 +2,7 @@ package explore_test
 
 import (
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -65,5 +66,34 @@ func TestPathsOfIndexWithSharedQueriesAreNotDivided(t *testing.T) {
 	table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))
 	if _, partCount := exploreParts(t, table, program, explore.Options{WorkBudget: explore.DefaultWorkBudget}); partCount > 0 {
 		t.Errorf("%d parts repeat the queries, expected none", partCount)
+	}
+}
+
+func TestLoopWhoseFirstIndexFillsTheCacheIsDividedOnlyForMuchOtherWork(t *testing.T) {
+	const sectorCount, queryWork = 100, 3000 * millisecond
+	for _, test := range []struct {
+		indexWork int64
+		isDivided bool
+	}{{10 * millisecond, false}, {200 * millisecond, true}} {
+		var queryCount atomic.Int64
+		run := func(context task.Context, _ string) error {
+			context.ForEach(sectorCount, func(context task.Context, index int) error {
+				_, _ = context.Evaluate("shared", func(context task.Context) (string, error) {
+					queryCount.Add(1)
+					context.(task.SymbolicContext).ChargeWork(queryWork)
+					return "", nil
+				})
+				return readLetters(context, index, index+1, test.indexWork)
+			})
+			return nil
+		}
+		program := task.Program{Oracle: []task.Phase{{Name: "check", IsIndependent: true, Keys: []string{""}, Run: run}}}
+		table := guard.NewTable(graphtest.BuildOverwriteGraph(t, sectorCount))
+		divided, partCount := exploreParts(t, table, program, explore.Options{WorkBudget: explore.DefaultWorkBudget})
+		if (partCount > 1) != test.isDivided || queryCount.Load() > 20 {
+			t.Errorf("indexWork %d: %d parts run the query %d times, expected several: %v, and at most 20 runs",
+				test.indexWork, partCount, queryCount.Load(), test.isDivided)
+		}
+		requireEquivalentLeaves(t, table, divided.Leaves, exploreAndImport(t, table, program, explore.Options{}).Leaves)
 	}
 }

@@ -58,6 +58,8 @@ type forecast struct {
 	doneCount, remainingCount int
 	// doneWork is that of the finished elements, and largestWork that of the costliest.
 	doneWork, largestWork Work
+	// largestCount is doneCount after the costliest element.
+	largestCount int
 }
 
 func (x *explorer) newForecast() forecast {
@@ -71,12 +73,31 @@ const minDivisibleWorkRatio = 3
 // remaining work justifies that.
 func (x *explorer) estimateSharedWork(f *forecast) (sharedWork Work, isDivisible bool) {
 	if !x.getPhase().SharesQueries {
-		return 0, true
+		return x.estimateCacheFilling(f)
 	}
 	extrapolateWork := func(spent Work) Work { return spent / Work(f.doneCount) * Work(f.remainingCount) }
 	loopQueryWork := x.queryWork - f.startQueryWork
 	sharedWork = x.queryWork - x.taskForecast.startQueryWork + extrapolateWork(loopQueryWork)
 	return sharedWork, extrapolateWork(x.getWork()-f.startWork-loopQueryWork) >= minDivisibleWorkRatio*sharedWork
+}
+
+const (
+	// An element has filled the caches of queries if they have taken over minCacheFillingWork, and it has taken cacheFillingRatio
+	// times the mean of the others. cacheFillingSampleCount later elements must show that.
+	minCacheFillingWork                        = DefaultWorkBudget / 2
+	cacheFillingRatio, cacheFillingSampleCount = 16, 2
+)
+
+// estimateCacheFilling is estimateSharedWork for a phase that declares nothing. If one element of f has filled the caches,
+// the first element of each part would do so again, and that part would divide again.
+func (x *explorer) estimateCacheFilling(f *forecast) (sharedWork Work, isDivisible bool) {
+	otherMean := (f.doneWork - f.largestWork) / Work(max(1, f.doneCount-1))
+	if min(f.largestWork, x.queryWork-f.startQueryWork) < minCacheFillingWork || cacheFillingRatio*otherMean > f.largestWork {
+		return 0, true
+	}
+	remaining := otherMean * Work(f.remainingCount)
+	return f.largestWork, f.doneCount >= f.largestCount+cacheFillingSampleCount &&
+		(remaining >= minDivisibleWorkRatio*f.largestWork || x.exceedsQuota(-remaining))
 }
 
 // finishElement follows an element of f. It returns the expected work of each remaining one if they should be deferred, or else 0.
@@ -86,6 +107,9 @@ func (x *explorer) finishElement(f *forecast) Work {
 		return 0
 	}
 	spent := x.getWork() - f.startWork
+	if spent-f.doneWork > f.largestWork {
+		f.largestCount = f.doneCount
+	}
 	f.doneWork, f.largestWork = spent, max(f.largestWork, spent-f.doneWork)
 	// One element often fills the caches of queries for all others, so the mean omits the costliest, up to the budget.
 	mean := spent/Work(f.doneCount) + 1
