@@ -9,7 +9,7 @@
 //	text        bytes or a string: spans of sectors, each with a few variants, cut to a number
 //	list, table a list, dict or set whose entries each have a condition of presence
 //	digest      a function of the checksum of a text
-//	thunk       a computation that cannot fail, and runs only if its result is observed
+//	thunk       a computation that cannot fail, and runs only if its result is observed; a sum with many values is one
 //
 // A flow is the set of states that execute the current statement. A condition that the solver finds to
 // go both ways forks the flow, and the flows merge again where the syntax joins them. Local variables

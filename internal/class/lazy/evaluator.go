@@ -185,6 +185,7 @@ type evaluator struct {
 	detached *evaluator
 
 	flowState
+	sumState
 	frame    *frame
 	position syntax.Position
 	// lastPath is the path of the latest read.
@@ -232,10 +233,14 @@ func (p *Program) runPasses(symbolic task.Symbolic, call Call, body func(*evalua
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	needsExactMatch := map[storedSum]bool{}
-	for searchesInFull := false; ; {
+	for searchesInFull, postponesSums := false, false; ; {
 		e := p.newEvaluator(symbolic, call, needsExactMatch)
-		e.searchesInFull = searchesInFull
+		e.searchesInFull, e.postponesSums = searchesInFull, postponesSums
 		e.runFlow(func() value { return body(e) })
+		if e.mustPostponeSums {
+			postponesSums = true
+			continue
+		}
 		// A branch that a skipped search would have ruled out may be what has spent the budget.
 		searchesInFull = searchesInFull || len(e.result.Abandoned) > 0 && symbolic.HasSkippedSearch()
 		if e.confirmClaims() && searchesInFull == e.searchesInFull {
@@ -261,6 +266,7 @@ func (p *Program) newEvaluator(symbolic task.Symbolic, call Call, needsExactMatc
 	e.increments, e.ineffectiveCounts = map[condition]increment{}, map[forkSite]int{}
 	e.pureResults, e.listedDirectories = map[pureCall]pureResult{}, map[listedName]fsview.Node{}
 	e.concatenations = map[[2]any]value{}
+	e.sumForms, e.isExclusive = map[any]*weightedSum{}, map[[2]condition]bool{}
 	e.thread.SetLocal(evaluatorLocalName, e)
 	e.thread.Print = func(*starlark.Thread, string) {}
 	return e

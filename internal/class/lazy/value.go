@@ -60,6 +60,8 @@ type choice struct {
 	growthCount int
 	// derivation is nil, or serves findLinearForm.
 	derivation *derivation
+	// addition is nil, or the operation that has returned the choice. It serves findSum.
+	addition *addition
 }
 
 // pendingMerge is the value of a local variable after a join. Most are never read, and so never merged.
@@ -91,6 +93,8 @@ type thunk struct {
 	suffix *suffixText
 	// encoding is set for a result of join or json.encode that has mayEqual.
 	encoding *encoding
+	// sum, if not nil, describes the value.
+	sum *weightedSum
 }
 
 func listCases(v value) []guarded {
@@ -179,6 +183,9 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if !slices.ContainsFunc(cases, func(other guarded) bool { return !isIdentical(other.value, cases[0].value) }) {
 		return cases[0].value
 	}
+	if sum := e.mergeDelayedSums(cases); sum != nil {
+		return sum
+	}
 	if d, located := e.findExitCases(cases); len(located) > 0 {
 		return e.mergeExitCases(d, located)
 	}
@@ -198,7 +205,8 @@ func (e *evaluator) mergeCases(cases []guarded) value {
 	if !isChoice {
 		return flat
 	}
-	if _, isInteger := merged.cases[0].value.(starlark.Int); isInteger {
+	switch merged.cases[0].value.(type) {
+	case starlark.Int, *number:
 		merged.derivation = &derivation{cases: outer}
 	}
 	for _, current := range outer {
