@@ -1,8 +1,7 @@
 package coordinator_test
 
 import (
-	"os"
-	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,14 +14,7 @@ import (
 
 // This test has its own process, because it changes ledger.LatestRelease, which every coordinator reads.
 func TestRollingUpgradeRaisesTheEngineLastAndKeepsRunningJobs(t *testing.T) {
-	t.Parallel()
-	const childVariable = "CRASHCUT_TEST_LATER_RELEASE"
-	if os.Getenv(childVariable) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childVariable+"=1")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
+	if !isolateTest(t) {
 		return
 	}
 	present := ledger.LatestRelease
@@ -76,14 +68,10 @@ func TestNewClusterAcceptsItsFirstJobWithoutOneCoordinator(t *testing.T) {
 func TestEmptyLedgerKeepsTheReleaseOfAnEarlierPeer(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)
-	// The earlier coordinator restarts until another one leads.
-	earlier := c.nodes[0]
-	earlier.config.Release = ledger.OldestRelease
-	for isLeading := true; isLeading; isLeading = c.waitForLeader() == earlier {
-		c.waitForLeader()
-		earlier.stop()
-		c.startNode(earlier)
-	}
+	follower := c.nodes[(slices.Index(c.nodes, c.waitForLeader())+1)%len(c.nodes)]
+	follower.stop()
+	follower.config.Release = ledger.OldestRelease
+	c.startNode(follower)
 	c.waitUntil("the cluster has the earlier engine", func() bool {
 		return testutil.RequireValue(c.operator.ListNodes(c.ctx))(t).EngineVersion == ledger.OldestRelease.EngineVersion
 	})

@@ -126,7 +126,8 @@ func (s *simulation) sendMessage(source, destination string, deliver func()) {
 	}
 }
 
-// runSimulation returns the violated promise, or the empty string.
+// runSimulation returns the violated promise, or the empty string. It needs isolateTest, because the connections that
+// other tests leave behind read the source of randomness which it replaces.
 func runSimulation(
 	t *testing.T, seed uint64, slotCount, staleLimit int, defersCleanup bool, extraFaults ...func(*simulation),
 ) (s *simulation, failure string) {
@@ -203,6 +204,9 @@ func (s *simulation) describeState() string {
 }
 
 func runWithBothCleanups(t *testing.T, test func(t *testing.T, defersCleanup bool)) {
+	if !isolateTest(t) {
+		return
+	}
 	t.Run("prompt cleanup", func(t *testing.T) { test(t, false) })
 	t.Run("deferred cleanup", func(t *testing.T) { test(t, true) })
 }
@@ -251,6 +255,9 @@ func simulateLeadershipTransfers(t *testing.T, defersCleanup bool) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
+	if !isolateTest(t) {
+		return
+	}
 	first, _ := runSimulation(t, 7, 3, 1, true)
 	second, _ := runSimulation(t, 7, 3, 1, true)
 	if first.eventCount != second.eventCount || !bytes.Equal(first.machines[0].encodeLedger(), second.machines[0].encodeLedger()) {
@@ -260,6 +267,9 @@ func TestSimulationIsDeterministic(t *testing.T) {
 
 // The checks must notice the data loss that follows when the fault model is exceeded.
 func TestSimulationDetectsLossOfAllDisks(t *testing.T) {
+	if !isolateTest(t) {
+		return
+	}
 	for seed := range uint64(50) {
 		if _, failure := runSimulation(t, seed, 3, 3, false); strings.Contains(failure, "violation") && !strings.Contains(failure, "no completion") {
 			t.Log(failure)
