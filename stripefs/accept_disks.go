@@ -40,7 +40,7 @@ func runCheckPhase(disks []disk.Disk) (needsRepair bool, err error) {
 func readStoppedStatuses(disks []disk.Disk) ([]bootStatus, error) {
 	statuses := make([]bootStatus, ServerCount)
 	for server := range statuses {
-		if _, err := readJSONAttribute(disks[server], bootAttribute, &statuses[server].Record); err != nil {
+		if _, err := readStoppedRecord(disks[server], &statuses[server].Record); err != nil {
 			return nil, fmt.Errorf("%s: %w", GetServerName(server), err)
 		}
 	}
@@ -49,11 +49,12 @@ func readStoppedStatuses(disks []disk.Disk) ([]bootStatus, error) {
 
 // AcceptDisks follows Recover. It makes the disks, given in server order, the current ones of their cluster even if some are
 // earlier copies, and makes all other copies obsolete. It changes only counters, none of which a crash sets back,
-// and the second names that such a copy gives to moved objects.
+// the second names that such a copy gives to moved objects, and the records of moved files that no longer exist.
 func AcceptDisks(disks []disk.Disk) error {
 	return runSteps(
 		func() error { return raiseEpochs(disks) },
 		func() error { return removeDuplicateNames(disks) },
+		func() error { return collectMovedFiles(disks) },
 		func() error { return advanceGenerations(disks) },
 	)
 }
@@ -115,7 +116,7 @@ func advanceGenerations(disks []disk.Disk) error {
 	var generations, syncCounts generationVector
 	for server := range records {
 		var err error
-		if hasRecord[server], err = readJSONAttribute(disks[server], bootAttribute, &records[server]); err != nil {
+		if hasRecord[server], err = readStoppedRecord(disks[server], &records[server]); err != nil {
 			return fmt.Errorf("%s: %w", GetServerName(server), err)
 		}
 		generations, syncCounts = generations.mergeWith(records[server].Generations), syncCounts.mergeWith(records[server].SyncCounts)
@@ -135,12 +136,28 @@ func advanceGenerations(disks []disk.Disk) error {
 			if records[server].Generations[server] = generations[server]; includesOthers {
 				records[server].Generations = generations
 			}
-			if err := storeFormatAttribute(disks[server], bootAttribute, records[server].encodeJSON()); err != nil {
+			if err := storeStoppedRecord(disks[server], records[server]); err != nil {
 				return fmt.Errorf("%s: %w", GetServerName(server), err)
 			}
 		}
 	}
 	return nil
+}
+
+// readStoppedRecord reports whether the disk has a bootRecord.
+func readStoppedRecord(local disk.Disk, record *bootRecord) (bool, error) {
+	exists, err := readJSONAttribute(local, bootAttribute, record)
+	if err == nil {
+		err = record.restoreCounters(local)
+	}
+	return exists, err
+}
+
+func storeStoppedRecord(local disk.Disk, record bootRecord) error {
+	return runSteps(
+		func() error { return local.SetAttribute(formatPath, bootAttribute, record.encodeJSON()) },
+		func() error { record.saveCounters(local); return local.Fsync(formatPath) },
+	)
 }
 
 func storeFormatAttribute(local disk.Disk, name, value string) error {

@@ -68,6 +68,8 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 		// The backup takes no more changes from before that boot.
 		s.backup.last.Boot = max(s.backup.last.Boot, envelope.Boot)
 		reply.Changes = []changeBatch{s.backup.takeSnapshot(), s.log.takeSnapshot()}
+	case envelope.Command == updateBackupCommand && !s.hasKnownToken(envelope):
+		return errAbandonedHistory
 	case envelope.Command == updateBackupCommand && len(envelope.Changes) == 1:
 		if s.noteRemoteConflicts(envelope.Changes[0]); !s.backup.applyBatch(envelope.Changes[0]) {
 			reply.Status = supersededStatus
@@ -106,7 +108,9 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 	s.record.ActiveBoot, s.record.Incarnation = s.record.Boot, s.incarnation
 	err = s.setNeedsRepair(true)
 	if s.isMetadataServer() && err == nil {
-		s.recordProgress(s.index, s.record.getProgress())
+		if s.recordProgress(s.index, s.record.getProgress()); s.startToken != 0 {
+			s.startTokens.setValue(noGroup, s.startToken, true)
+		}
 	}
 	for _, trim := range trims {
 		if trim.Server == s.index && err == nil {
@@ -129,7 +133,11 @@ func (c *connection) activateServers() error {
 	replies, err := c.callServers(addressEnvelopes(MetadataServerCount, requestEnvelope{Command: announceBootsCommand, Statuses: statuses}))
 	if err == nil {
 		generations := mergeGenerations(slices.Concat(statuses, []bootStatus{*replies[0].BootStatus, *replies[1].BootStatus}))
-		_, err = c.sendEnvelopes(listActivations(statuses, replies[0].Incarnation, generations, slices.Concat(replies[0].Trims, replies[1].Trims)))
+		activations := listActivations(statuses, replies[0].Incarnation, generations, slices.Concat(replies[0].Trims, replies[1].Trims))
+		for index := range activations {
+			activations[index].CurrentTokens = []uint64{replies[0].StartToken, replies[1].StartToken}
+		}
+		_, err = c.sendEnvelopes(activations)
 	}
 	return err
 }

@@ -42,12 +42,15 @@ type replicatedState struct {
 	directoryRenameCount table[struct{}, struct{}, uint64]
 	// syncCount has one row, by which the other metadata server learns this one's element of bootRecord.SyncCounts.
 	syncCount table[struct{}, struct{}, uint64]
+	// startTokens is a set. See start_token.go.
+	startTokens table[struct{}, uint64, bool]
 }
 
 func (s *replicatedState) createTables(hasBackup bool) {
 	s.log.tables = []rowTable{
 		&s.attempts, &s.responses, &s.lockHolders, &s.fenceCounts, &s.leases, &s.images, &s.objects, &s.garbage,
 		&s.storageBoots, &s.unsyncedChanges, &s.lostWrites, &s.repairCounts, &s.progress, &s.directoryRenameCount, &s.syncCount,
+		&s.startTokens,
 	}
 	for index := 0; hasBackup && index < len(s.log.tables); index++ {
 		s.log.tables[index].setLog(&s.log, byte(index))

@@ -12,6 +12,10 @@ import (
 // bootAttribute of formatPath holds a bootRecord in JSON.
 const bootAttribute = "user.boot"
 
+// countersAttribute of formatPath holds the counters of the bootRecord again, because earlier releases drop them from bootAttribute.
+// Recordings omit it.
+const countersAttribute = "user.counters"
+
 // flushDelay bounds the age of the writes that the restart of a storage server's process counts as lost.
 const flushDelay = 30 * time.Second
 
@@ -40,6 +44,8 @@ type bootState struct {
 	hasBoot, isActivating, isActive bool
 	// incarnation is 0 until the server has been restored or activated. See saved_tables.go.
 	incarnation uint64
+	// startToken is 0 in a recording. See start_token.go.
+	startToken uint64
 	// changeCount is the stamp.Index of a storage server's last write or trim.
 	changeCount uint64
 	// failedSyncCount is that of a storage server. A write or a trim can sync too.
@@ -89,10 +95,28 @@ func (r bootRecord) encodeJSON() string {
 	return string(text)
 }
 
+// saveCounters precedes the sync of bootAttribute. It ignores errors, because only a start of an earlier release makes its result necessary.
+func (r bootRecord) saveCounters(local disk.Disk) {
+	counters := bootRecord{ActiveBoot: r.ActiveBoot, Generations: r.Generations, Incarnation: r.Incarnation, SyncCounts: r.SyncCounts}
+	_ = local.SetAttribute(formatPath, countersAttribute, counters.encodeJSON())
+}
+
+// restoreCounters raises the counters of r to those of countersAttribute.
+func (r *bootRecord) restoreCounters(local disk.Disk) error {
+	var saved bootRecord
+	_, err := readJSONAttribute(local, countersAttribute, &saved)
+	r.ActiveBoot, r.Incarnation = max(r.ActiveBoot, saved.ActiveBoot), max(r.Incarnation, saved.Incarnation)
+	r.Generations, r.SyncCounts = r.Generations.mergeWith(saved.Generations), r.SyncCounts.mergeWith(saved.SyncCounts)
+	return err
+}
+
 // storeRecord counts a failed sync in failedSyncCount.
 func (s *restartableServer) storeRecord(record bootRecord) error {
 	if err := s.disk.SetAttribute(formatPath, bootAttribute, record.encodeJSON()); err != nil {
 		return err
+	}
+	if s.countsSyncs {
+		record.saveCounters(s.disk)
 	}
 	if err := s.disk.Fsync(formatPath); err != nil {
 		s.failedSyncCount++

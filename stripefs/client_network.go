@@ -61,6 +61,9 @@ func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 		}
 		n.noteReply(decodeMessage[request](requests[index].Message), &reply)
 		responses[index] = reply.message
+		if err := n.sendWriteConflicts(&envelopes[index], reply.Writers); err != nil {
+			return nil, err
+		}
 	}
 	return responses, n.confirmSyncs()
 }

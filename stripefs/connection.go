@@ -39,6 +39,14 @@ func (c *connection) performHandshake(requests []wire.Request) ([][]byte, error)
 		member, isMember := c.Network.(*memberNetwork)
 		isAfterHandshake := attempt == 0 && isMember && member.clusterID != ""
 		if c.isPlain = !isEnvelope; c.handshakeReply.Status != inactiveStatus && !isAfterHandshake {
+			if c.handshakeReply.StartToken != 0 {
+				if isBackedUp, err := c.updateBackup(requests[0].Server, c.handshakeReply.Unacknowledged); !isBackedUp {
+					if c.handshakeReply = (responseEnvelope{}); err != nil {
+						return nil, err
+					}
+					continue
+				}
+			}
 			c.lowerJobBoots(c.handshakeReply.Boots)
 			c.lastReplies[requests[0].Server] = c.handshakeReply.Stamp
 			return responses, nil
@@ -56,7 +64,9 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 		c.jobBoots = boots
 	}
 	for server := 0; boots != nil && server < ServerCount; server++ {
-		c.jobBoots[server] = min(c.jobBoots[server], boots[server])
+		if server != startTokenIndex {
+			c.jobBoots[server] = min(c.jobBoots[server], boots[server])
+		}
 	}
 }
 
@@ -104,6 +114,9 @@ func (c *connection) encodeRequests(envelopes []requestEnvelope) []wire.Request 
 			if c.syncCounts != (generationVector{}) {
 				envelope.SyncCounts = &c.syncCounts
 			}
+		}
+		if c.jobBoots != nil {
+			envelope.StartToken = c.jobBoots[startTokenIndex]
 		}
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
 	}
@@ -169,7 +182,12 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 			if lateCount++; lateCount == maximumLateCount {
 				envelope.LastReply = lastPossibleReply
 			}
+		case reply.Status == unknownTokenStatus:
+			envelope.VerifiedFor, err = reply.StartToken, c.verifyStartToken()
 		case reply.Status != resendStatus:
+			if envelope.Command < getStatusCommand {
+				c.adoptStartToken(envelope.server, reply)
+			}
 			return nil
 		}
 		if err != nil {

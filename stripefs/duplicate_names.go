@@ -10,7 +10,7 @@ import (
 // An object that has moved between the metadata servers since an earlier copy of its source has a name on each.
 // The removal of either would destroy it.
 
-// RemoveCycles replaces CheckDiskAges if an earlier copy is to be accepted. It removes each entry that makes a directory
+// RemoveCycles is the last step of PrepareAcceptance. It removes each entry that makes a directory
 // its own ancestor, because the walk of Recover would not end. Every object stays reachable.
 func RemoveCycles(disks []disk.Disk) error {
 	if needsRepair, err := runCheckPhase(disks); !needsRepair || err != nil {

@@ -134,11 +134,15 @@ func (c *connection) getStatuses() ([]bootStatus, error) {
 	}
 }
 
+// isBehind compares the record of server with the result of mergeCounters.
+func (r bootRecord) isBehind(server int, counters bootRecord) bool {
+	return r.Generations[server] < counters.Generations[server] || r.SyncCounts[server] < counters.SyncCounts[server]
+}
+
 // findEarlierCopy returns the first inactive server that is behind known or the result of mergeCounters, or -1.
 func findEarlierCopy(statuses []bootStatus, known []map[int]progress, counters bootRecord) int {
 	for server, status := range statuses {
-		own := status.Record
-		if !status.IsActive && (own.Generations[server] < counters.Generations[server] || own.SyncCounts[server] < counters.SyncCounts[server]) {
+		if !status.IsActive && status.Record.isBehind(server, counters) {
 			return server
 		}
 		for _, values := range known {

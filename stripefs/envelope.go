@@ -22,7 +22,7 @@ func (s stamp) isAfter(other stamp) bool {
 	return cmp.Or(cmp.Compare(s.Boot, other.Boot), cmp.Compare(s.Index, other.Index)) > 0
 }
 
-// bootVerifiers holds one stamp.Boot for each storage server, and the incarnation at incarnationIndex.
+// bootVerifiers holds one stamp.Boot for each storage server, the incarnation at incarnationIndex, and a token at startTokenIndex.
 type bootVerifiers [ServerCount]uint64
 
 // command selects the handler of an envelope.
@@ -75,6 +75,10 @@ type requestEnvelope struct {
 	Generations *generationVector
 	// SyncCounts has the last responseEnvelope.SyncCount of each server. It is nil if all are 0, or if the command has no Incarnation.
 	SyncCounts *generationVector
+	// StartToken is the client's. VerifiedFor is the responseEnvelope.StartToken of an unknownTokenStatus, or 0.
+	StartToken, VerifiedFor uint64
+	// CurrentTokens are the start tokens of the metadata servers, in an activateCommand.
+	CurrentTokens []uint64
 
 	server  int
 	message []byte
@@ -98,6 +102,8 @@ const (
 	leaseExpiredStatus
 	// lateStatus asks for the same request with a later LastReply.
 	lateStatus
+	// unknownTokenStatus asks for the same request with VerifiedFor.
+	unknownTokenStatus
 )
 
 type responseEnvelope struct {
@@ -114,7 +120,7 @@ type responseEnvelope struct {
 	IsAborted bool
 	// Holders have locks on an object of a request that has returned EAGAIN.
 	Holders []callAttempt
-	// Writers are the clients whose unfinished writes overlap an announced write, the file of a truncate, or a renamed entry.
+	// Writers are the clients whose unfinished writes overlap an announced or completed write, the file of a truncate, or a renamed entry.
 	Writers []string
 	// Boots is what a metadata server knows of the storage servers, in the reply to a handshake and at the start of a truncate.
 	Boots *bootVerifiers
@@ -127,6 +133,8 @@ type responseEnvelope struct {
 	Trims          []chunkAccess
 	// SyncCount is the server's own element of bootRecord.SyncCounts.
 	SyncCount uint64
+	// StartToken is the server's. It is 0 unless the reply has all unacknowledged changes.
+	StartToken uint64
 
 	message []byte
 }

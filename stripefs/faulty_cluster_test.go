@@ -154,7 +154,7 @@ func (c *faultyCluster) recoverDisks() {
 func (c *faultyCluster) acceptEarlierCopy() {
 	c.killAllServers()
 	requireError(c.t, stripefs.CheckDiskAges(c.listDisks()), "is an earlier copy")
-	requireNoError(c.t, stripefs.RemoveCycles(c.listDisks()))
+	requireNoError(c.t, stripefs.PrepareAcceptance(c.listDisks()))
 	c.repairDisks()
 }
 

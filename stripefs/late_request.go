@@ -92,9 +92,32 @@ func (c *Client) sendRenameConflicts() error {
 		return nil
 	}
 	envelopes := addressEnvelopes(ServerCount, requestEnvelope{Command: noteWritersCommand, Writers: network.writers})
+	return network.sendConflicts(envelopes[MetadataServerCount:])
+}
+
+// sendWriteConflicts follows each step. If envelope has ended a write, it sends those of writers that have announced theirs
+// later to the storage servers of the write, because its data has named only the earlier ones.
+func (n *clientNetwork) sendWriteConflicts(envelope *requestEnvelope, writers []string) error {
+	if envelope.Write == nil {
+		return nil
+	}
+	writers = slices.DeleteFunc(slices.Clone(writers), func(clientID string) bool { return slices.Contains(n.writers, clientID) })
+	var envelopes []requestEnvelope
+	for _, access := range envelope.Accesses {
+		if access.Kind == writeAccess && len(writers) > 0 {
+			envelopes = append(envelopes, requestEnvelope{server: access.Server, Command: noteWritersCommand, Writers: writers})
+		}
+	}
+	return n.sendConflicts(envelopes)
+}
+
+func (c *connection) sendConflicts(envelopes []requestEnvelope) error {
+	if len(envelopes) == 0 {
+		return nil
+	}
 	// The first attempt may use a connection from before a restart.
 	const attemptCount = 2
-	_, err := network.resendRequests(network.encodeRequests(envelopes[MetadataServerCount:]), attemptCount)
+	_, err := c.resendRequests(c.encodeRequests(envelopes), attemptCount)
 	if errors.Is(err, wire.ErrConnectionLost) {
 		return nil
 	}
@@ -120,11 +143,19 @@ func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
 	}
 }
 
-// isLate is false for a request that destroys nothing, or that its locks protect.
+// isLate is false for a request that changes nothing, or that must complete its call. Locks protect names, but not their ancestors.
 func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool {
 	switch in.Operation { //nolint:exhaustive // See above.
 	case opWriteChunk:
 		return s.hasConflict(envelope, envelope.Attempt.ID.ClientID)
+	case opCreateEntry:
+		if !s.hasConflict(envelope, append(listChangedPaths(in), directoryRenameKey)...) {
+			return false
+		}
+		entry, _ := ParseEntry(s.images.groups[noGroup][getEntryPath(in.ID, in.Name)].Attributes[entryAttribute])
+		return entry.Kind == disk.Absent
+	case opWriteIntent, opRemoveDirectory:
+		return !envelope.MustComplete && !envelope.IsFromHelper && s.hasConflict(envelope, directoryRenameKey)
 	case opRemoveEntry, opRename:
 		return !in.HoldsLocks && s.hasConflict(envelope, append(s.listAffectedPaths(in), directoryRenameKey)...)
 	case opBeginTruncate:

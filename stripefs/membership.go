@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -87,9 +88,13 @@ func StartProcess(
 		m, err = startMember(server, local, host, model, newClusterID)
 		return err
 	}, local)
+	if err == nil {
+		err = m.server.record.restoreCounters(local)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
+	m.server.startToken = rand.Uint64() | 1
 	m.server.flushDelay, m.server.countsSyncs = flushDelay, true
 	return m.handleMessage, func() error {
 		err := RunWithReserves(m.server.stopCleanly, local)

@@ -18,7 +18,7 @@ type syncCounter struct {
 // storeSyncCounts follows each request. It returns no error, because the request's own changes are durable: the next request
 // repeats a failed count.
 func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope) {
-	if !s.countsSyncs || s.backup == nil && !s.isActive {
+	if !s.countsSyncs || s.backup == nil && !s.isActive || !s.hasKnownToken(envelope) {
 		return
 	}
 	if envelope.SyncCounts != nil && !s.isFromOtherIncarnation(envelope) {

@@ -1,6 +1,7 @@
 package stripefs_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -91,4 +92,21 @@ func TestPowerLossAtAnyDiskCallLeavesNoEarlierCopy(t *testing.T) {
 		}
 		requireNoError(t, stripefs.CheckDiskAges(cluster.listDisks()))
 	}
+}
+
+// Nine other storage servers take part in the sync, and record only the counts of the metadata servers.
+func TestSnapshotsOfTwoServersAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	runCalls(t, stripefs.NewClient(cluster), newWideCreateCall("/file"), newSyncedWriteCall("/file", 0, 1<<20),
+		newSyncedWriteCall("/file", 1, 1<<20-1))
+	swapDisks := cluster.copyDisks(0, 5)
+	runCalls(t, stripefs.NewClient(cluster), newSyncedWriteCall("/file", 3, 1<<20-3))
+	cluster.killAllServers()
+	swapDisks()
+	var violation error
+	if stripefs.CheckDiskAges(cluster.listDisks()) == nil {
+		violation = errors.New("the snapshots of metadata0 and storage3 lack a synced overwrite, and are accepted")
+	}
+	testutil.ExpectKnownBug(t, "snapshots of a storage server and its recording metadata server are accepted", violation)
 }

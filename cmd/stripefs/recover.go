@@ -28,7 +28,7 @@ func newRecoverCommand() *cobra.Command {
 			}
 			steps := []func([]disk.Disk) error{stripefs.CheckDiskAges, stripefs.Recover, stripefs.AcceptDisks}
 			if acceptsEarlierCopy {
-				steps[0] = stripefs.RemoveCycles
+				steps[0] = stripefs.PrepareAcceptance
 			}
 			for _, runStep := range steps {
 				if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {

@@ -5,6 +5,7 @@
 - **Cause:** the copy of a move's source has the old name, and no intent.
 - **Fix:** before the repair, `RemoveCycles` removes the back edges of a depth-first search, which no path needs. After it, `AcceptDisks` removes each name without which its object
   is still reachable, those on the copy first. Of two names of a reachable object at least one is outside a spanning tree, so exactly one remains.
+  The copy of a destination leaves no name: see stripefs-accepted-copy-deletes-moved-object.md.
 - **Rejected:** the removal of all duplicates before the repair, which could undo a committed move that has replaced a file.
 - **Cost:** `recover` reads each entry once more, and keeps the names in memory.
 - **Test:** `TestAcceptedCopyLeavesOneNameOfMovedFile`, `TestAcceptedCopyLeavesNoCycleOfDirectories`.

@@ -1,0 +1,118 @@
+package stripefs_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// runUntilKill kills the client of call after exchangeCount exchanges. It returns the requests of the next one, or nil if call has ended.
+func (c *faultyCluster) runUntilKill(call clientCall, exchangeCount int) (delayed []wire.Request) {
+	_ = call(c.newInterceptedClient(func(requests []wire.Request) error {
+		if exchangeCount--; exchangeCount == -1 {
+			delayed = cloneRequests(requests)
+		}
+		if exchangeCount < 0 {
+			return errKilled
+		}
+		return nil
+	}))
+	return delayed
+}
+
+func isStorageExchange(requests []wire.Request) bool {
+	return len(requests) == 2 && requests[0].Server >= stripefs.MetadataServerCount
+}
+
+// The killed write starts between the announcement and the data of the other one.
+func TestLateWriteLeavesEarlierAnnouncedWriteUnchanged(t *testing.T) {
+	t.Parallel()
+	for exchangeCount := 0; ; exchangeCount++ {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		runCalls(t, stripefs.NewClient(cluster), newCreateCall("/file"))
+		var delayed []wire.Request
+		hasStarted := false
+		writer := cluster.newInterceptedClient(func(requests []wire.Request) error {
+			if !hasStarted && isStorageExchange(requests) {
+				hasStarted, delayed = true, cluster.runUntilKill(newWriteCall("/file", 100, 5000), exchangeCount)
+			}
+			return nil
+		})
+		if runCalls(t, writer, newSyncedWriteCall("/file", 7, threeUnits)); delayed == nil {
+			if !hasStarted {
+				t.Fatal("the write has sent no data to two storage servers")
+			}
+			return
+		}
+		expected := describeTree(t, writer, "/")
+		testutil.RequireValue(cluster.Exchange(delayed))(t)
+		requireDurableTree(t, cluster, expected, fmt.Sprint("kill ", exchangeCount))
+	}
+}
+
+// The root and /b are on metadata0, and /a is on metadata1. Each scenario runs with the delayed requests dropped, and delivered.
+func TestLateChangeOfNameHasNoEffectAfterConflict(t *testing.T) {
+	t.Parallel()
+	mkdir, publish := (*stripefs.Client).Mkdir, []clientCall{newRenameCall("/a", "/published")}
+	// The create of the killed client may have run, in which case this one truncates the file.
+	removeMarker := []clientCall{newCreateCall("/a/marker"), newPathCall((*stripefs.Client).Unlink, "/a/marker")}
+	for name, calls := range map[string][]clientCall{
+		"create of a removed name":      append([]clientCall{newCreateCall("/a/marker")}, removeMarker...),
+		"create in a renamed directory": append([]clientCall{newCreateCall("/a/marker")}, publish...),
+		"mkdir in a renamed directory":  append([]clientCall{newPathCall(mkdir, "/a/new")}, publish...),
+		"move out of it":                append([]clientCall{newRenameCall("/a/draft", "/b/draft")}, publish...),
+		"move into it":                  append([]clientCall{newRenameCall("/b/file", "/a/file")}, publish...),
+		"rmdir":                         append([]clientCall{newPathCall((*stripefs.Client).Rmdir, "/a/empty")}, publish...),
+	} {
+		for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+			var trees [2]string
+			for index, isDelivered := range []bool{false, true} {
+				cluster := startFaultyCluster(t, stripefs.DefaultModel)
+				later := stripefs.NewClient(cluster)
+				runCalls(t, later, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/a/empty"), newCreateCall("/a/draft"), newCreateCall("/b/file"))
+				delayed := cluster.runUntilKill(calls[0], exchangeCount)
+				isKilled = delayed != nil
+				if runCalls(t, later, calls[1:]...); isDelivered {
+					testutil.RequireValue(cluster.Exchange(delayed))(t)
+				}
+				trees[index] = describeTree(t, later, "/")
+			}
+			if trees[0] != trees[1] {
+				t.Errorf("%s, kill %d: the tree is %q, expected %q", name, exchangeCount, trees[1], trees[0])
+			}
+		}
+	}
+}
+
+// Unrelated renames of a directory use up the resends of the unlink, before the other job has stored anything.
+func TestFourthSendOfKilledClientDestroysNoLaterFile(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		other, remainingCount := stripefs.NewClient(cluster), exchangeCount
+		runCalls(t, other, newCreateCall("/file"), newPathCall((*stripefs.Client).Mkdir, "/a"))
+		var delayed []wire.Request
+		_, _ = cluster.newInterceptedClient(func(requests []wire.Request) error {
+			if remainingCount--; remainingCount == -1 {
+				delayed = cloneRequests(requests)
+			}
+			if remainingCount < 0 {
+				return errKilled
+			}
+			runCalls(t, other, newRenameCall("/a", "/b"), newRenameCall("/b", "/a"))
+			return nil
+		}).Unlink("/file")
+		isKilled = delayed != nil
+		runCalls(t, other, newCreateCall("/file"), newSyncedWriteCall("/file", 0, 100), (*stripefs.Client).SyncAll)
+		expected := describeTree(t, other, "/")
+		testutil.RequireValue(cluster.Exchange(delayed))(t)
+		if actual := describeTree(t, other, "/"); actual != expected {
+			violation = fmt.Errorf("kill %d: the tree is %q, expected %q", exchangeCount, actual, expected)
+		}
+	}
+	testutil.ExpectKnownBug(t, "the fourth send of a killed client destroys a file that another job has synced since", violation)
+}
