@@ -7,4 +7,5 @@
 - **Fix:** after an index with over a quarter of a second of queries, two more run. If they are 16 times cheaper, its work counts as the setup of each part, and the loop is divided only if
   the rest has three times that work, or would exceed the quota. The division affects no verdict.
 - **Cost:** a loop of costly indexes runs one more before it divides. The truncates take 120 core-seconds, which still grows with more than the square of the steps.
+  The rewrites pass in 430 core-seconds, and would in 92 without any division.
 - **Test:** `TestLoopWhoseFirstIndexFillsTheCacheIsDividedOnlyForMuchOtherWork`, and the case.
