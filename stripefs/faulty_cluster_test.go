@@ -20,6 +20,8 @@ type journaledDisk struct {
 	cluster     *faultyCluster
 	changes     []diskChange
 	syncedCount int
+	// hasNewCounts is whether the last change has set only the sync counts, which the next Fsync persists alone.
+	hasNewCounts bool
 }
 
 func (d *journaledDisk) applyChange(change diskChange) error {
@@ -62,11 +64,6 @@ func (d *journaledDisk) Trim(path string, size int64) error {
 	return d.applyChange(func(inner disk.Disk) error { return inner.Trim(path, size) })
 }
 
-func (d *journaledDisk) SetAttribute(path, name, value string) error {
-	return d.applyChange(func(inner disk.Disk) error { return inner.SetAttribute(path, name, value) })
-}
-
-func (d *journaledDisk) Fsync(string) error     { return d.Syncfs() }
 func (d *journaledDisk) Fdatasync(string) error { return d.Syncfs() }
 
 func (d *journaledDisk) Syncfs() error {
@@ -120,7 +117,7 @@ func (c *faultyCluster) restartServer(server int, losesPower bool) {
 	for _, change := range previous.changes {
 		requireNoError(c.t, change(empty[0]))
 	}
-	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount}
+	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount, false}
 	handler, stop, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
 	requireNoError(c.t, err)
 	c.handlers[server], c.stops[server] = handler, stop
