@@ -153,7 +153,7 @@ func (r *recorder) runNextJob(ctx context.Context, job Job) error {
 		return err
 	}
 	if r.plan.rankOrder != 0 && r.plan.preemption == 0 {
-		r.fault.execution.Preemptions = r.profile.listHandlerPreemptions(r.fault.earlierRequestCount, r.fault.baselineSites)
+		r.fault.execution.Preemptions = r.profile.listHandlerPreemptions(&r.trace, r.fault.earlierRequestCount, r.fault.baselineSites)
 	}
 	first := r.ranks[0].process
 	for _, rank := range r.ranks[1:] {

@@ -2,7 +2,11 @@ package recorder
 
 import (
 	"maps"
+	"path"
 	"slices"
+	"strings"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // The search of schedules has covered the races among the lines that run without a fault. Any other line is taken for a part of an
@@ -17,31 +21,64 @@ func (p *profile) listSites() map[Site]bool {
 	return sites
 }
 
-// listHandlerPreemptions returns the values of plan.preemption, beyond the first startIndex requests, that let a request pass a
-// conflicting one, unless both have lines in baselineSites. Each line of each rank has at most one, its first.
-func (p *profile) listHandlerPreemptions(startIndex int, baselineSites map[Site]bool) []int {
-	type serverUse struct {
-		phase, server       int
-		usesDisk, isHandler bool
+// pathUse is a request's use of a path on a server. With isAncestor, the request names a path below it.
+type pathUse struct {
+	phase, server                   int
+	path                            string
+	isAncestor, usesDisk, isHandler bool
+}
+
+// listUsesWithAncestors returns the uses of the paths of request, and of the directories above them. An fsync_dir has none:
+// no rank observes it, and it would conflict with every line that names a path below its directory.
+func (request *sentRequest) listUsesWithAncestors(t *Trace, isHandler bool) (uses []pathUse) {
+	names := []string{request.readPath}
+	if request.call != trace.None {
+		call := &t.Calls[request.call]
+		if names = []string{call.Path, call.NewPath}; strings.TrimPrefix(call.Name, trace.FailedPrefix) == "fsync_dir" {
+			return nil
+		}
 	}
-	type rankSite struct {
-		rank int
-		site Site
+	for index, name := range names {
+		if index > 0 && name == "" {
+			continue
+		}
+		use := pathUse{request.phase, request.server, path.Join("/", name), false, request.usesDisk, isHandler}
+		for uses = append(uses, use); use.path != "/"; uses = append(uses, use) {
+			use.path, use.isAncestor = path.Dir(use.path), true
+		}
 	}
-	// laterRanks has up to two ranks, of which one differs from any third.
-	laterRanks, preemptions := map[serverUse][]int{}, map[rankSite]int{}
-	for index := len(p.requests) - 1; index >= startIndex; index-- {
-		request := p.requests[index]
-		use := serverUse{request.phase, request.server, request.usesDisk, !baselineSites[request.site]}
+	return uses
+}
+
+// listConflicts returns the uses of the same path that are not both an ancestor's, of which one uses a disk and one is a handler's.
+func (use pathUse) listConflicts() (conflicts []pathUse) {
+	for _, isAncestor := range []bool{false, !use.isAncestor} {
 		for _, usesDisk := range []bool{true, !use.usesDisk} {
 			for _, isHandler := range []bool{true, !use.isHandler} {
-				if slices.ContainsFunc(laterRanks[serverUse{use.phase, use.server, usesDisk, isHandler}], func(rank int) bool { return rank != request.rank }) {
-					preemptions[rankSite{request.rank, request.site}] = index + 1
-				}
+				conflicts = append(conflicts, pathUse{use.phase, use.server, use.path, isAncestor, usesDisk, isHandler})
 			}
 		}
-		if ranks := laterRanks[use]; len(ranks) < 2 && !slices.Contains(ranks, request.rank) {
-			laterRanks[use] = append(ranks, request.rank)
+	}
+	return conflicts
+}
+
+// listHandlerPreemptions returns the values of plan.preemption, beyond the first startIndex requests, that let a request pass a
+// conflicting one, unless both have lines in baselineSites. Each line has at most one, its first, so their number is independent
+// of the rank count. t still has its failed calls.
+func (p *profile) listHandlerPreemptions(t *Trace, startIndex int, baselineSites map[Site]bool) []int {
+	// laterRanks has up to two ranks, of which one differs from any third.
+	laterRanks, preemptions := map[pathUse][]int{}, map[Site]int{}
+	for index := len(p.requests) - 1; index >= startIndex; index-- {
+		request := p.requests[index]
+		for _, use := range request.listUsesWithAncestors(t, !baselineSites[request.site]) {
+			for _, conflict := range use.listConflicts() {
+				if slices.ContainsFunc(laterRanks[conflict], func(rank int) bool { return rank != request.rank }) {
+					preemptions[request.site] = index + 1
+				}
+			}
+			if ranks := laterRanks[use]; len(ranks) < 2 && !slices.Contains(ranks, request.rank) {
+				laterRanks[use] = append(ranks, request.rank)
+			}
 		}
 	}
 	return slices.Sorted(maps.Values(preemptions))

@@ -26,6 +26,8 @@ type sentRequest struct {
 	// call is the innermost call, or trace.None.
 	call, message int32
 	requestSite
+	// readPath is that of a read by path, which has no call.
+	readPath string
 	// usesDisk is whether the request has changed or synced a disk.
 	usesDisk bool
 }
@@ -63,7 +65,7 @@ func (p *profile) logRequest(rank *tracedRank, e *exchange, index int) {
 	}
 	e.logged = append(e.logged, &sentRequest{
 		rank: rank.index, phase: rank.phase, server: e.requests[index].Server,
-		call: e.call, message: e.messages[index], requestSite: requestSite{site, rank.operationRequestCount},
+		call: e.call, message: e.messages[index], requestSite: requestSite{site, rank.operationRequestCount}, readPath: rank.read.path,
 	})
 	p.requests = append(p.requests, e.logged[index])
 	rank.operationRequestCount++
