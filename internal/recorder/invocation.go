@@ -62,6 +62,12 @@ func EnterSandbox() error {
 func runConfinedRank(launcher sandbox.Launcher, programPath string, declaration *invocation.Declaration) error {
 	syscall.CloseOnExec(remote.InheritedDescriptor) // A sandbox closes the descriptors that it would inherit implicitly.
 	command := launcher.NewCommand(context.Background(), programPath, initialArguments...)
+	// A listing of the scratch directory itself would count as one of the user's working directory and HOME.
+	temporaryDirectory := filepath.Join(launcher.ScratchDirectory, ".rank-tmp")
+	if err := os.Mkdir(temporaryDirectory, 0o700); err != nil {
+		return err
+	}
+	command.Env = append(command.Env, "TMPDIR="+temporaryDirectory)
 	command.Env = slices.Concat(command.Env, declaration.Environment, []string{remote.RankVariable + "=" + os.Getenv(remote.RankVariable)})
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.ExtraFiles = []*os.File{os.NewFile(remote.InheritedDescriptor, "launcher")}
@@ -74,13 +80,29 @@ func runConfinedRank(launcher sandbox.Launcher, programPath string, declaration 
 			lookups.visitArgument(path)
 		}
 	}
+	var inputInfo os.FileInfo
+	if declaration.HasStandardInput { // Unlike /dev/null, an empty pipe looks redirected, and no other process has opened it.
+		input, writer, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		command.Stdin = input
+		inputInfo, err = input.Stat()
+		if err = errors.Join(err, writer.Close()); err != nil {
+			return fmt.Errorf("create the standard input of the rank: %w", err)
+		}
+	}
 	readsStandardInput := false
 	err := sandbox.WatchLookups(command.Run, sandbox.LookupVisitor{
 		VisitPath: lookups.visitPath, VisitNewDirectory: lookups.visitNewDirectory, VisitListing: lookups.visitListing,
-		VisitStandardInput: func() { readsStandardInput = true },
+		VisitStandardInput: func(linkPath string) {
+			info, err := os.Stat(linkPath)
+			readsStandardInput = readsStandardInput || err == nil && os.SameFile(info, inputInfo)
+		},
 	})
 	switch hiddenPath := lookups.findHiddenPath(); {
-	case readsStandardInput && declaration.HasStandardInput:
+	case readsStandardInput:
 		return errors.New("the program reads its standard input, which is empty for a rank; " +
 			"pass the data as a file with --sandbox-read, or redirect the input of record from /dev/null")
 	case hiddenPath != "":

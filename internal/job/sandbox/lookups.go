@@ -47,8 +47,8 @@ type LookupVisitor struct {
 	VisitPath, VisitNewDirectory func(path string)
 	// VisitListing gets each directory that it lists, except in os.RemoveAll.
 	VisitListing func(absolutePath string)
-	// VisitStandardInput is called for each read of descriptor 0.
-	VisitStandardInput func()
+	// VisitStandardInput gets the link in /proc of a task's descriptor 0, if the task reads that descriptor or opens it by a path.
+	VisitStandardInput func(linkPath string)
 }
 
 // WatchLookups returns the result of runCommand. Meanwhile it calls visitor for the Go programs that runCommand starts, apart
@@ -92,6 +92,8 @@ func WatchOwnLookups(visitPath func(path string)) error {
 	}()
 	return err
 }
+
+var standardInputPaths = []string{"/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"}
 
 // standardInputFilter notifies the listener of a read of descriptor 0, and continues after its end for any other call.
 var standardInputFilter = []unix.SockFilter{
@@ -138,7 +140,7 @@ func serveNotification(listener int, visitCall func(*notification)) {
 func (v LookupVisitor) visitCall(n *notification) {
 	switch n.number {
 	case unix.SYS_READ:
-		v.VisitStandardInput()
+		v.VisitStandardInput(ptrace.GetDescriptorPath(int(n.taskID), 0))
 	case unix.SYS_GETDENTS64:
 		if descriptor := int32(n.arguments[0]); !isOpenForRemoval(n.taskID, descriptor) {
 			v.VisitListing(readUnwatchedLink(ptrace.GetDescriptorPath(int(n.taskID), descriptor)))
@@ -148,12 +150,13 @@ func (v LookupVisitor) visitCall(n *notification) {
 	}
 }
 
-// isOpenForRemoval reports whether the descriptor of a task has O_NOFOLLOW, as those of os.RemoveAll do.
+// isOpenForRemoval reports whether the descriptor of a task has O_NOFOLLOW and O_DIRECTORY, as those of os.RemoveAll do.
+// A listing through os.Root has only the former.
 func isOpenForRemoval(taskID uint32, descriptor int32) bool {
 	info, _ := os.ReadFile(fmt.Sprint("/proc/", taskID, "/fdinfo/", descriptor)) // A closed descriptor has no flags.
 	var position, flags int64
 	_, _ = fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags)
-	return flags&unix.O_NOFOLLOW != 0
+	return flags&unix.O_NOFOLLOW != 0 && flags&unix.O_DIRECTORY != 0
 }
 
 func (v LookupVisitor) visitLookup(n *notification) {
@@ -162,9 +165,12 @@ func (v LookupVisitor) visitLookup(n *notification) {
 		if directory := int32(n.arguments[0]); directory != unix.AT_FDCWD && !filepath.IsAbs(path) {
 			path = filepath.Join(readUnwatchedLink(ptrace.GetDescriptorPath(int(n.taskID), directory)), path)
 		}
-		if n.number == unix.SYS_MKDIRAT {
+		switch {
+		case n.number == unix.SYS_MKDIRAT:
 			v.VisitNewDirectory(path)
-		} else {
+		case n.number == unix.SYS_OPENAT && v.VisitStandardInput != nil && slices.Contains(standardInputPaths, path):
+			v.VisitStandardInput(ptrace.GetDescriptorPath(int(n.taskID), 0))
+		default:
 			v.VisitPath(path)
 		}
 	}
