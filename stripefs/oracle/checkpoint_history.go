@@ -46,8 +46,29 @@ type savedStep struct {
 type savedData struct {
 	call    *trace.Call
 	getBlob func() *fsview.Blob
-	// isVerbatim is whether the library passed the rank's bytes to one write call unchanged.
+	// isVerbatim is whether the library passed the rank's bytes unchanged to one write call, or to adjacent ones in ascending order.
 	isVerbatim bool
+	// prefixLengths has, for the end of each run of such writes, the number of leading bytes that the run has stored.
+	prefixLengths map[filePosition]int
+}
+
+type filePosition struct {
+	fileID uint64
+	offset int64
+}
+
+// addWrite updates isVerbatim with a write of the library.
+func (s *savedData) addWrite(write *trace.Call) {
+	for _, start := range []int{0, s.prefixLengths[filePosition{write.FileID, write.Offset}]} {
+		if s.isVerbatim || !bytes.HasPrefix(s.call.Data[start:], write.Data) {
+			continue
+		}
+		if s.prefixLengths == nil {
+			s.prefixLengths = map[filePosition]int{}
+		}
+		s.prefixLengths[filePosition{write.FileID, write.Offset + int64(len(write.Data))}] = start + len(write.Data)
+		s.isVerbatim = start+len(write.Data) == len(s.call.Data)
+	}
 }
 
 // checkpointDirectory holds the steps of one directory, in the order in which they were saved.
@@ -92,8 +113,7 @@ func (h *history) indexCheckpointsAfter(findImport func(directory string) *trace
 				directories[call.Path].addImportedSteps(step, findImport(call.Path))
 			}
 		case call.Name == "write" && step != nil:
-			saved := &step.ranks[max(call.Rank, 0)]
-			saved.isVerbatim = saved.isVerbatim || bytes.Equal(call.Data, saved.call.Data)
+			step.ranks[max(call.Rank, 0)].addWrite(call)
 		case call.Name == checkpoint.OptionsCall && step != nil:
 			step.layout, step.keep = checkpoint.Layout(call.NewPath), int(call.Offset)
 		case call.Name == checkpoint.RetainedCall && step != nil:
