@@ -15,7 +15,12 @@ import (
 // ListUnusedPaths returns the paths through which the check of current can miss found, a finding of earlier, because it
 // skips a file that the script no longer produces.
 func ListUnusedPaths(found report.Finding, earlier, current *trace.Trace) []string {
-	return sortDistinct(slices.Concat(listReplacedFiles(found.Files, earlier, current), listVanishedPaths(earlier, current)))
+	vanished := listVanishedPaths(earlier, current)
+	// If all damaged files have vanished, the damage is gone unless a new path has replaced one of them.
+	if !slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(vanished, file) }) {
+		vanished = slices.DeleteFunc(vanished, func(file string) bool { return slices.Contains(found.Files, file) })
+	}
+	return sortDistinct(slices.Concat(listReplacedFiles(found.Files, earlier, current), vanished))
 }
 
 // listReplacedFiles returns those of files that the run of earlier changes, and that of current does not.
