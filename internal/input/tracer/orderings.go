@@ -7,7 +7,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -108,9 +107,6 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	}
 	t.sharePayloads(t.baseline, false)
 	t.request.Environment = mergeEnvironments(t.request.Environment, loopbackEnvironment)
-	if err := t.rejectOuterSource(ctx); err != nil {
-		return err
-	}
 	if (!t.baseline.HasRanks || !t.relaxMPI(ctx)) && t.preloadSources(ctx, lineBufferingSource) != nil {
 		t.addUntestedOrderings("without cc, a line in the buffer of a pipe does not overtake a held call", 0)
 	}
@@ -127,31 +123,6 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// rejectOuterSource returns an error if the baseline has connected to a server outside the sandbox, and writes another amount of
-// data without it. A pipeline ignores the failure of its source, whereas a name service or a log server is often optional.
-func (t *orderingTest) rejectOuterSource(ctx context.Context) error {
-	if len(t.baseline.OuterServers) == 0 {
-		return nil
-	}
-	control, err := t.runControl(ctx)
-	if err != nil {
-		return err
-	}
-	if actual, expected := countWrittenBytes(control), countWrittenBytes(t.baseline); actual != expected {
-		return fmt.Errorf("without the server at %s it writes %d bytes instead of %d", strings.Join(t.baseline.OuterServers, " and "), actual, expected)
-	}
-	return nil
-}
-
-func countWrittenBytes(log *capture.Log) (byteCount int) {
-	for _, record := range log.Records {
-		if record.Event.Op == trace.Write {
-			byteCount += len(record.Event.Data)
-		}
-	}
-	return byteCount
 }
 
 // groupFirstCandidates returns t.firstCandidates in the order of their tests. More than minHoldCount marks come last, so that

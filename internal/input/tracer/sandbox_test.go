@@ -77,16 +77,15 @@ func startDataServer(t *testing.T) string {
 	return fmt.Sprint("cat </dev/tcp/", strings.Replace(listener.Addr().String(), ":", "/", 1))
 }
 
-func TestRerunWithoutTheDataOfAServerIsNotJudged(t *testing.T) {
+func TestOptionalServerAndVaryingLengthKeepReruns(t *testing.T) {
 	t.Parallel()
-	source := startDataServer(t)
-	requireCoverage(t, prepareOptions(t, "", "bash", "-c", "{ echo header; "+source+"; } | cat >a/f"+racingJobs), observedSchedule, "7 bytes instead of 11")
-	optional := prepareOptions(t, "", "bash", "-c", source+" >/dev/null; printf 1 >a/f"+racingJobs)
-	optional.MaxRerunCount = 4
-	requireEqualStart(t, optional, "create /f; write /f 0 1;")
+	// The PID namespace of a rerun has shorter IDs.
+	options := prepareOptions(t, "", "bash", "-c", startDataServer(t)+" >/dev/null; printf $$ >a/f"+racingJobs)
+	options.MaxRerunCount = 4
+	requireEqualStart(t, options, "create /f; write /f 0 ")
 }
 
-func TestRerunWithOtherDataOfEqualLengthIsNotJudged(t *testing.T) {
+func TestRerunWithoutTheDataOfAServerIsNotJudged(t *testing.T) {
 	t.Parallel()
 	options := prepareOptions(t, "", "bash", "-c", startDataServer(t)+" | sha256sum >a/f"+racingJobs)
 	options.MaxRerunCount = 4
@@ -96,5 +95,5 @@ func TestRerunWithOtherDataOfEqualLengthIsNotJudged(t *testing.T) {
 			violation = fmt.Errorf("an execution lacks the hash of the server's data: %s", events)
 		}
 	}
-	testutil.ExpectKnownBug(t, "A traced pipeline that ignores the failure of its network source in a rerun, and still writes as many bytes, can be `FAILED`.", violation)
+	testutil.ExpectKnownBug(t, "A traced pipeline that ignores the failure of its network source in a rerun is judged with empty data, and can be `FAILED`.", violation)
 }

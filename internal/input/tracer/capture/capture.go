@@ -173,8 +173,6 @@ type Summary struct {
 	// UnreachedStarts holds the starts among Plan.StepIndexes that a complete rerun has not made. The numbers of threads and of
 	// polls vary between runs.
 	UnreachedStarts []int
-	// OuterServers names the ports and Unix sockets of untraced processes to which the baseline has connected.
-	OuterServers []string
 	// Input is what the program has read from its standard input.
 	Input []byte
 	// HasWritableMapping is whether a store could change a traced file, and HasRanks whether MPI has started any.

@@ -225,8 +225,6 @@ func decodeMknod(a argument) func(*call) {
 }
 
 func decodeBind(c *call) {
-	endpoint, _ := c.readEndpoint()
-	c.isBound[endpoint] = true
 	if socketPath := c.readSocketPath(c.getArgument(1), c.getArgument(2)); socketPath != "" {
 		c.createSpecialFile(c.resolvePath(unix.AT_FDCWD, socketPath, false))
 	}

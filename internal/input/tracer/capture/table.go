@@ -43,9 +43,6 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_SENDTO] = callType{"sendto", decodeDestination(4)}
 		callTypes[unix.SYS_SENDMSG] = callType{"sendmsg", decodeMessages}
 		callTypes[unix.SYS_SENDMMSG] = callType{"sendmmsg", decodeMessages}
-	} else {
-		callTypes[unix.SYS_CONNECT] = callType{"connect", decodeBaselineConnect}
-		callTypes[unix.SYS_LISTEN] = callType{"listen", decodeListen}
 	}
 	return callTypes
 }

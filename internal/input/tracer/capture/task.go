@@ -74,13 +74,6 @@ func readTimesliceCount(taskID int) (count int64) {
 	return count
 }
 
-// readProcessID returns 0 if the task has ended.
-func (t *task) readProcessID() (id int) {
-	_, rest, _ := strings.Cut(readTaskFile(t.id, "status"), "\nTgid:")
-	_, _ = fmt.Sscan(rest, &id)
-	return id
-}
-
 // readState takes the files that untraced processes may use.
 func (t *task) readState(isInherited map[FileKey]bool) taskState {
 	var number int

@@ -60,8 +60,6 @@ type tracer struct {
 	// isEmulatedLink holds the files that stand for one inode, because emulateNewName has copied it.
 	// isStaleCopy holds its copies of files that were in use, and may have changed since.
 	isEmulatedLink, isStaleCopy map[FileKey]bool
-	// isConnected and isBound hold the endpoints of sockets.
-	isConnected, isBound map[string]bool
 	// libraryPath is that of Request.PreloadedLibrary, or "".
 	libraryPath string
 	// isRankOutput holds the standard outputs that an MPI launcher has given to its ranks.
@@ -87,7 +85,7 @@ func runTracer(request Request, directory string) error {
 		Request: request, callTypes: listCallTypes(request), encoder: gob.NewEncoder(writer),
 		input: readStatus("/proc/self/fd/0").getKey(), output: readStatus("/proc/self/fd/1").getKey(),
 		isRankOutput: map[FileKey]bool{}, modules: map[string]*module{}, dataWriter: bufio.NewWriter(dataFile),
-		isEmulatedLink: map[FileKey]bool{}, isStaleCopy: map[FileKey]bool{}, isConnected: map[string]bool{}, isBound: map[string]bool{},
+		isEmulatedLink: map[FileKey]bool{}, isStaleCopy: map[FileKey]bool{},
 	}
 	if err := t.prepareFiles(directory); err != nil {
 		return err
@@ -108,7 +106,6 @@ func runTracer(request Request, directory string) error {
 		return err
 	}
 	t.recordStores()
-	t.summary.OuterServers = t.listOuterServers()
 	if held := t.holder.heldCall; held != nil {
 		t.discardCalls(held.task)
 	}
