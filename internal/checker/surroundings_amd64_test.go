@@ -14,7 +14,7 @@ import (
 func TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas(t *testing.T) {
 	testutil.SkipLongTest(t)
 	root := t.TempDir()
-	for _, name := range strings.Fields("top.txt a/up.txt a/x.rule a/.git/HEAD a/b/.env a/b/test_1.sh a/b/rules.py a/b/json/data a/b/package.json work/allowed") {
+	for _, name := range strings.Fields("top.txt a/up.txt a/x.rule a/.git/HEAD a/b/.env a/b/test_1.sh a/b/rules.py a/b/json/data a/b/package.json work/allowed work/file:rules") {
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700); err != nil {
 			t.Fatal(err)
 		}
@@ -32,12 +32,16 @@ func TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas(t *testing.T) {
 		shell + "for t in " + directory + `/../*.rule; do test -s $t; done; true`:  needs + "../x.rule",
 		shell + "test -e $0.conf" + readImage:                                      needs + "checker.conf beside",
 		shell + "test -f allowed" + readImage:                                      needs + "allowed in its working directory",
+		shell + "cat file:rules" + readImage:                                       needs + "file:rules in its working directory",
+		shell + "cat absent:1" + readImage:                                         needs + "absent:1 in its working directory",
 		shell + `grep -qx "$EXPECTED_TEXT" "$1/disk/a"`:                            needs + "the variable EXPECTED_TEXT",
 		python + "open(" + pythonDirectory + " + '/rules.py')":                     needs + "rules.py beside",
 		python + "import glob; open(glob.glob(" + pythonDirectory + "+'/t*h')[0])": needs + "test_1.sh beside",
 
 		shell + "test -e " + directory + "/absent; test -f absent" + readImage:       "pass",
 		shell + "test -e " + directory + "/../absent" + readImage:                    "pass",
+		shell + `cat "file:$1/disk/a?mode=ro" file:copy` + readImage:                 "pass",
+		shell + `cat :memory: "zip://$1/disk/a"` + readImage:                         "pass",
 		shell + "n=package; test -e " + directory + "/$n.json" + readImage:           "pass",
 		shell + `test -e allowed || cp "$1/disk/a" allowed; cat allowed`:             "pass",
 		shell + `echo "$EXPECTED_TEXT"; test ! -s "$2" || exit 3` + readImage:        "status 3",

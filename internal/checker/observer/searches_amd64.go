@@ -16,6 +16,10 @@ import (
 // surroundings cannot.
 var toolFilePattern = regexp.MustCompile(`(^|/)([.<]|__pycache__|glibc-hwcaps)|\.(so[.\d]*|pyc|pyx|pxd|pxi)$|^(tls|haswell|x86_64|avx512_1)(/|$)`)
 
+// resourceNamePattern matches the arguments that are no paths, although a tool may first try to open them: URIs, and special names
+// between colons, such as :memory:. It applies to cleaned paths, in which "://" has become ":/".
+var resourceNamePattern = regexp.MustCompile(`^(file:|[a-z][a-z\d+.-]*:/|:\w+:$)`)
+
 // nodeManifestName is read by Node.js beside each script, to select the type of the module. Most projects have it.
 const nodeManifestName = "package.json"
 
@@ -34,7 +38,7 @@ func (c *call) recordMissingUserFile(missingPath, requestedPath string, use path
 	isOpened := use&(opens|executes) != 0
 	if name, isRelative := strings.CutPrefix(missingPath, c.workDirectory+"/"); isRelative {
 		isUserFile := userFiles.hasFirstName(WorkingDirectoryLocation, name) || userFiles.hasFirstName(FormatAncestor(0), name)
-		if isNamed && !path.IsAbs(requestedPath) && (isUserFile || isOpened && !toolFilePattern.MatchString(name)) {
+		if isNamed && !path.IsAbs(requestedPath) && (isUserFile || isOpened && !toolFilePattern.MatchString(name) && !resourceNamePattern.MatchString(name)) {
 			search := Search{Name: name + " in its working directory" + scratchFileAdvice, IsDemanded: true, MayStemFromImage: true}
 			search.FileName = path.Base(name)
 			c.addMissingScratchFile(missingPath, use, search)
