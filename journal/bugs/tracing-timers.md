@@ -9,4 +9,5 @@
   outlast any timer, and any timeout of a task with further steps, that fits into `--rerun-timeout`.
 - **Rejected:** ending a wait early. Most runtimes read the clock and wait again, and the run would be none that has happened.
 - **Cost:** such a program has further reruns, which last until its timers expire: up to `--rerun-timeout` in all.
+  The independent test of the gate at a51e94e2 measured 260 s for five calls under `timeout 120`, against under 1 s at 76ef93c.
 - **Test:** cases `tracing/timeout-command-counts-as-wait` and `tracing/long-timeout-counts-as-wait`.
