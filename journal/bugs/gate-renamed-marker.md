@@ -6,6 +6,8 @@
 - **Fix:** the status is 3 for each path that existed at some time in the earlier run, never exists in the new one, and that `check` or `restart` can look for.
   A name that they take from a listing or a file follows the script. Any other one consists of their literals and of numbers, or a literal selects it
   from a listing. So the literals bound the lookups in all states, also those of `restart`, and the witnesses of earlier releases need no further data.
+  A path of `setup` that the new run removes, and that only the earlier run creates again, counts too (the independent test of the gate at a51e94e2,
+  `reports/verify-passes-renamed-marker-of-setup`).
 - **Failed attempts:** the files of the finding's orderings. Their first names refused a fix with another temporary directory, and their final
   names missed a marker that is published or archived by a rename.
 - **Limit:** a name that the check derives in another way, such as by slicing a literal or as a hash, counts only if it is a file of the finding.

@@ -44,15 +44,18 @@ func listReplacedFiles(files []string, earlier, current *trace.Trace) []string {
 	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !isChanged(earlier, file) || isChanged(current, file) })
 }
 
-// collectCreatedPaths returns the set of the paths that exist at some time in t, also through the rename of an ancestor.
-func collectCreatedPaths(t *trace.Trace) map[string]bool {
-	isCreated, children := map[string]bool{"/": true}, map[string]map[string]bool{}
+// collectCreatedPaths returns the set of the paths that exist at some time in t, also through the rename of an ancestor,
+// the subset that run creates, and the subset that only setup creates and that no longer exists at the end.
+func collectCreatedPaths(t *trace.Trace) (isCreated, isCreatedByRun, isRemoved map[string]bool) {
+	isCreated, isCreatedByRun, isRemoved = map[string]bool{"/": true}, map[string]bool{}, map[string]bool{}
+	children, isInRun := map[string]map[string]bool{}, false
 	addPath := func(created string) {
 		directory := path.Dir(created)
 		if children[directory] == nil {
 			children[directory] = map[string]bool{}
 		}
 		isCreated[created], children[directory][path.Base(created)] = true, true
+		isCreatedByRun[created] = isCreatedByRun[created] || isInRun
 	}
 	var movePath func(source, target string)
 	movePath = func(source, target string) {
@@ -63,6 +66,7 @@ func collectCreatedPaths(t *trace.Trace) map[string]bool {
 		}
 	}
 	for _, call := range t.Calls {
+		isInRun = call.Begin != trace.None
 		switch source, target := path.Clean(call.Path), path.Clean(call.NewPath); call.Name {
 		case "create", "mkdir":
 			addPath(source)
@@ -74,13 +78,17 @@ func collectCreatedPaths(t *trace.Trace) map[string]bool {
 			}
 		}
 	}
-	return isCreated
+	for created := range isCreated {
+		isRemoved[created] = created != "/" && !isCreatedByRun[created] && !children[path.Dir(created)][path.Base(created)]
+	}
+	return isCreated, isCreatedByRun, isRemoved
 }
 
 // The results of these methods of io can have the names of files.
 var listingMethod, readingMethod = regexp.MustCompile(`\b(?:list_dir|for_each_name)\b`), regexp.MustCompile(`\bread(?:_file)?\b`)
 
 // listVanishedPaths returns the paths that earlier creates, that current never creates, and that its check or restart may look for.
+// If the run of earlier creates a path, the setup of current counts only if the path remains to the end.
 //
 // Those functions can take a name from a listing or from a file, and then follow the script to its new name. Otherwise
 // they build it from their literals and from numbers, or they compare a part of a listed name with a literal.
@@ -90,7 +98,9 @@ func listVanishedPaths(earlier, current *trace.Trace) (vanished []string) {
 	code := script.FormatUndocumentedCode("check", "restart")
 	listsNames := listingMethod.MatchString(code)
 	readsNames := listsNames || readingMethod.MatchString(code)
-	isEarlier, isCurrent := collectCreatedPaths(earlier), collectCreatedPaths(current)
+	isEarlier, isOfEarlierRun, _ := collectCreatedPaths(earlier)
+	isCurrent, _, isRemoved := collectCreatedPaths(current)
+	maps.DeleteFunc(isCurrent, func(created string, _ bool) bool { return isOfEarlierRun[created] && isRemoved[created] })
 	isNewName := map[string]bool{}
 	for created := range isCurrent {
 		if !isEarlier[created] {

@@ -9,12 +9,17 @@ import (
 )
 
 // buildNamespaceTrace returns a trace with the calls "NAME PATH [NEW_PATH]", which commas separate, and a check that tests condition.
+// A call with the prefix "setup " belongs to setup.
 func buildNamespaceTrace(calls, condition string) *trace.Trace {
 	source := "def check(io):\n    if " + condition + ":\n        fail('tmp')\n"
 	built := &trace.Trace{Workload: trace.Workload{Main: "job.star", Files: map[string][]byte{"job.star": []byte(source)}}}
 	for call := range strings.SplitSeq(calls, ",") {
+		call, isInSetup := strings.CutPrefix(strings.TrimSpace(call), "setup ")
 		fields := append(strings.Fields(call), "")
 		built.Calls = append(built.Calls, trace.Call{Name: fields[0], Path: fields[1], NewPath: fields[2]})
+		if isInSetup {
+			built.Calls[len(built.Calls)-1].Begin = trace.None
+		}
 	}
 	return built
 }
@@ -38,6 +43,12 @@ func TestUnusedPathsAreThoseThatTheCheckCanLookFor(t *testing.T) {
 		{`io.read_file("/state")`, "create /state.tmp, rename /state.tmp /state", "create /.staging, rename /.staging /state", ""},
 		{`io.read_file("/state")`, "create /state.tmp, rename /state.tmp /state", "create /state", ""},
 		{`io.read_file("/state")`, "create /state", "create /state.tmp, rename /state.tmp /state", ""},
+		{`io.exists("/done")`, "setup create /done, unlink /done, create /done", "setup create /done, unlink /done, create /end", "/done"},
+		{`io.exists("/done")`, "setup create /done, unlink /done, create /done", "setup create /done, rename /done /old, create /end", "/done"},
+		{`io.exists("/done")`, "setup create /done, create /done", "setup create /done, unlink /done, create /done", ""},
+		{`io.exists("/done")`, "setup create /done, unlink /done", "setup create /done, unlink /done, create /end", ""},
+		{`io.read_file("/state")`, "setup create /state, create /state", "setup create /state, write /state", ""},
+		{`io.read_file("/state")`, "setup create /state, create /state", "setup create /state, create /new, rename /new /state", ""},
 	} {
 		earlier, current := buildNamespaceTrace(test.earlier, test.condition), buildNamespaceTrace(test.current, test.condition)
 		if actual := strings.Join(ListUnusedPaths(report.Finding{}, earlier, current), " "); actual != test.expected {
