@@ -73,6 +73,7 @@ type Phase struct {
 	// remains after all tasks have run.
 	Validate func() error
 	// HashFiles, if set in the phase of an application's check, returns a digest of each of its files by path.
+	// The path of a directory ends with a slash.
 	// CheckMixedFiles then reports whether the check fails on the files of base, with those of other at paths.
 	HashFiles       func(context Context) (map[string]string, error)
 	CheckMixedFiles func(base, other Context, paths []string) (fails bool)

@@ -3,6 +3,7 @@ package check
 import (
 	"path"
 	"strconv"
+	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -11,6 +12,8 @@ import (
 
 // hashedLengthLimit is the length of the prefix of a file that its digest covers, besides its size. A sparse file may have 1 TiB.
 const hashedLengthLimit = 256 << 20
+
+const directoryDigest = "directory"
 
 // hashFiles implements task.Phase.HashFiles.
 func (c *Check) hashFiles(context task.Context) (map[string]string, error) {
@@ -22,6 +25,7 @@ func (c *Check) hashFiles(context task.Context) (map[string]string, error) {
 		case err != nil:
 		case node.Kind == disk.Directory:
 			names, err = view.ListDirectory(paths[0])
+			digests[strings.TrimSuffix(paths[0], "/")+"/"] = directoryDigest
 		default:
 			digests[paths[0]], err = hashFile(view, paths[0])
 		}

@@ -2,7 +2,9 @@ package lifecycle
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -35,7 +37,11 @@ func replayWitness(
 		}
 	}
 	useFiles := func(crash persistence.Set, function func(context task.Context, digests map[string]string)) {
-		readFiles(builder.Build(crash), task.Program{Recovery: program.Recovery, Oracle: oracle[:index]}, oracle[index], getCut(crash), function)
+		readFiles(builder.Build(crash), task.Program{Recovery: program.Recovery, Oracle: oracle[:index]}, oracle[index], getCut(crash),
+			func(context task.Context, digests map[string]string) {
+				maps.DeleteFunc(digests, func(file, _ string) bool { return isDirectoryPath(file) })
+				function(context, digests)
+			})
 	}
 	useFiles(request.Set, func(damaged task.Context, actual map[string]string) {
 		useFiles(references[0], func(intact task.Context, expected map[string]string) {
@@ -51,6 +57,9 @@ func replayWitness(
 	})
 	return result, nil
 }
+
+// isDirectoryPath reports whether key, in the result of task.Phase.HashFiles, is that of a directory.
+func isDirectoryPath(key string) bool { return strings.HasSuffix(key, "/") }
 
 // readFiles runs program on crashed, and then calls function in place of check, unless the files cannot be read.
 func readFiles(

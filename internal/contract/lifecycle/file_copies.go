@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -58,7 +59,8 @@ func (s *search) compareWitnessFiles(second *secondTrace, found report.Finding) 
 	builder, request := image.NewBuilder(second.graph), protocol.ReplayRequest{Set: witness, References: found.Comparison.References}
 	result, err := replayWitness(second.graph, builder, request, program, second.hasExecuted)
 	s.err = err
-	changed := selectRestartChanges(builder, witness, program, second.hasExecuted, result.DamagedFiles)
+	getCut := func(persistence.Set) func(int32) bool { return second.hasExecuted }
+	changed, _ := selectRestartChanges(builder, witness, nil, program, getCut, result.DamagedFiles)
 	return finding.AddDamagedFiles(second.graph.Trace, found, result.DamagedFiles),
 		finding.AddRestartDamage(s.graph.Trace, found, result.DamagedFiles, changed)
 }

@@ -2,6 +2,8 @@ package lifecycle
 
 import (
 	"cmp"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -15,27 +17,71 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// selectRestartChanges returns those of files that the script's restart changes in the image of crash.
-func selectRestartChanges(builder *image.Builder, crash persistence.Set, program task.Program, hasExecuted func(int32) bool, files []string) []string {
+// restartFailedDamage is the task.Failure.Damage of an error in the restart function of a script.
+const restartFailedDamage = "restart failed"
+
+// selectRestartChanges returns those of files that the script's restart changes in the image of crash, and the directories
+// that it creates or removes there and that fail the check in the image of reference, which may be nil.
+func selectRestartChanges(
+	builder *image.Builder, crash, reference persistence.Set, program task.Program, getCut func(persistence.Set) func(int32) bool, files []string,
+) (changed, directories []string) {
 	oracle := listApplicationPhases(program.Oracle)
 	restartIndex := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.Layer == task.Application })
 	checkIndex := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.HashFiles != nil })
-	if len(files) == 0 || checkIndex <= restartIndex {
-		return nil
+	if len(files) == 0 && reference == nil || checkIndex <= restartIndex {
+		return nil, nil
 	}
-	hashFiles := func(phaseCount int) (result map[string]string) {
-		earlier := task.Program{Recovery: program.Recovery, Oracle: oracle[:phaseCount]}
-		readFiles(builder.Build(crash), earlier, oracle[checkIndex], hasExecuted, func(_ task.Context, digests map[string]string) { result = digests })
-		return result
+	useFiles := func(state persistence.Set, phaseCount int, function func(task.Context, map[string]string)) {
+		readFiles(builder.Build(state), task.Program{Recovery: program.Recovery, Oracle: oracle[:phaseCount]}, oracle[checkIndex], getCut(state), function)
 	}
-	before, after := hashFiles(restartIndex), hashFiles(checkIndex)
-	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return before[file] == after[file] })
+	var before, after map[string]string
+	useFiles(crash, restartIndex, func(_ task.Context, digests map[string]string) { before = digests })
+	useFiles(crash, checkIndex, func(damaged task.Context, digests map[string]string) {
+		after = digests
+		candidates := slices.DeleteFunc(listDifferingPaths(before, after), func(key string) bool { return !isDirectoryPath(key) })
+		if len(candidates) == 0 || reference == nil {
+			return
+		}
+		useFiles(reference, checkIndex, func(intact task.Context, expected map[string]string) {
+			directories = selectRequiredDirectories(candidates, after, expected, func(paths []string) bool {
+				return oracle[checkIndex].CheckMixedFiles(intact, damaged, paths)
+			})
+		})
+	})
+	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return before[file] == after[file] }), directories
+}
+
+// listDifferingPaths returns the sorted keys whose digests differ between first and second.
+func listDifferingPaths(first, second map[string]string) []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(first)), maps.Keys(second))
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return first[key] == second[key] })
+}
+
+// selectRequiredDirectories is finding.SelectRequiredFiles for the directories candidates, each with all paths below it.
+func selectRequiredDirectories(candidates []string, actual, expected map[string]string, fails func(paths []string) bool) []string {
+	actualCandidates, expectedCandidates, differing := map[string]string{}, map[string]string{}, listDifferingPaths(actual, expected)
+	for _, key := range candidates {
+		actualCandidates[path.Clean(key)], expectedCandidates[path.Clean(key)] = actual[key], expected[key]
+	}
+	return finding.SelectRequiredFiles(actualCandidates, expectedCandidates, func(directories []string) bool {
+		var paths []string
+		for _, key := range differing {
+			if slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(key, directory+"/") }) {
+				paths = append(paths, path.Clean(key))
+			}
+		}
+		return fails(paths)
+	})
 }
 
 // addRestartDamage adds the assumptions for the files that the script's restart damages after the failing first crashes.
-// It compares the witnesses of findings, and one crash for each change that restart makes after any of them.
+// It compares the witnesses of findings, and one crash for each change that restart makes after any of them,
+// with the latest failing crash that follows it, in which the check can require further files.
 func (s *search) addRestartDamage(findings []report.Finding) {
-	compared := slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool { return found.Comparison == nil || found.Crash == nil })
+	compared := slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool {
+		return found.Crash == nil || found.Comparison == nil && found.Damage != restartFailedDamage
+	})
 	if len(compared) == 0 || s.findScriptRestart() == nil || s.err != nil {
 		return
 	}
@@ -44,18 +90,71 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 		if s.err = cmp.Or(s.err, err); s.err != nil {
 			return
 		}
-		s.compareCrashFiles(witness, found.Comparison.References, []report.Finding{found})
+		if found.Comparison == nil {
+			s.compareWithLaterCrash(witness, []report.Finding{found})
+		} else {
+			s.compareCrashFiles(witness, found.Comparison.References, []report.Finding{found})
+		}
 	}
 	if slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Layer != string(task.Application) }) {
 		return // A finding of a lower layer explains any failure of the check in its states.
 	}
 	crashes, err := secondcrash.ListChangingCrashes(s.graph, s.program, s.table.Export([]guard.Guard{s.passing.Not()}))
 	s.err = cmp.Or(s.err, err)
-	for _, crash := range crashes {
-		if reference := s.findLaterPassingCrash(crash); reference != nil && s.err == nil {
-			s.compareCrashFiles(crash, []report.Crash{s.graph.EncodeCrash(reference)}, compared)
+	for _, crash := range slices.Clone(crashes) {
+		later := s.findLaterFailingCrash(crash)
+		if !slices.ContainsFunc(crashes, func(other persistence.Set) bool { return slices.Equal(other, later) }) {
+			crashes = append(crashes, later)
 		}
 	}
+	for _, crash := range crashes {
+		s.compareWithLaterCrash(crash, compared)
+	}
+}
+
+// compareWithLaterCrash calls compareCrashFiles with the result of findLaterPassingCrash, if there is one.
+func (s *search) compareWithLaterCrash(crash persistence.Set, findings []report.Finding) {
+	if reference := s.findLaterPassingCrash(crash); reference != nil && s.err == nil {
+		s.compareCrashFiles(crash, []report.Crash{s.graph.EncodeCrash(reference)}, findings)
+	}
+}
+
+// extensionAttemptLimit bounds the sets of events, and those of persist nodes, that findLaterFailingCrash tries to add.
+const extensionAttemptLimit = 128
+
+// findLaterFailingCrash adds events to crash, and then persist nodes from the last one on, as long as it does not pass.
+func (s *search) findLaterFailingCrash(crash persistence.Set) persistence.Set {
+	var attemptCount int
+	var addNodes func(nodes []persistence.Node)
+	addNodes = func(nodes []persistence.Node) {
+		if attemptCount++; attemptCount > extensionAttemptLimit {
+			return
+		}
+		extended := slices.Clone(crash)
+		for _, node := range nodes {
+			extended.Add(node)
+		}
+		if s.graph.CloseDownward(extended); !s.table.Evaluate(s.passing, extended) {
+			crash = extended
+		} else if len(nodes) > 1 {
+			addNodes(nodes[:len(nodes)/2])
+			addNodes(nodes[len(nodes)/2:])
+		}
+	}
+	for _, isPersist := range []bool{false, true} {
+		var nodes []persistence.Node
+		for node := range persistence.Node(s.graph.GetNodeCount()) {
+			isExecuted := crash.Contains(s.graph.GetEventNode(s.graph.GetEvent(node)))
+			if !crash.Contains(node) && s.graph.IsPersist(node) == isPersist && isExecuted == isPersist {
+				nodes = append(nodes, node)
+			}
+		}
+		if attemptCount = 0; isPersist {
+			slices.Reverse(nodes)
+		}
+		addNodes(nodes)
+	}
+	return crash
 }
 
 // findLaterPassingCrash returns nil, or the first passing crash that loses nothing of crash and then has the next events.
@@ -89,19 +188,30 @@ func (s *search) compareCrashFiles(crash persistence.Set, references []report.Cr
 	result, err := replayWitness(s.graph, s.builder, protocol.ReplayRequest{Set: crash, References: references}, s.program, nil)
 	s.err = cmp.Or(s.err, err)
 	// Any other failure names its file and does not stop the check.
-	index := slices.IndexFunc(result.Failures, func(failure task.Failure) bool { return failure.Damage == findings[0].Damage })
+	index := slices.IndexFunc(result.Failures, func(failure task.Failure) bool {
+		return slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Damage == failure.Damage })
+	})
 	if index < 0 {
 		return
 	}
 	failure := result.Failures[index]
+	findings = slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool { return found.Damage != failure.Damage })
 	source, _, _ := strings.Cut(failure.Message, " ")
 	found := findings[max(0, slices.IndexFunc(findings, func(other report.Finding) bool { return strings.HasPrefix(other.Message, source) }))]
+	found.Comparison = cmp.Or(found.Comparison, &report.Comparison{}) // The check has read no file if restart has failed.
 	readFiles := found.Comparison.ReadFiles
 	if index := slices.Index(readFiles, failure.File); index > 0 {
 		found.Comparison = &report.Comparison{ReadFiles: slices.Concat(readFiles[index:], readFiles[:index])}
 	}
-	changed := selectRestartChanges(s.builder, crash, s.program, newCutPredicate(s.graph, crash), result.DamagedFiles)
-	if assumptions := finding.AddRestartDamage(s.graph.Trace, found, result.DamagedFiles, changed); len(assumptions) > len(found.Assumptions) {
+	var reference persistence.Set
+	if len(references) > 0 {
+		reference, err = s.graph.DecodeCrash(references[0])
+		s.err = cmp.Or(s.err, err)
+	}
+	getCut := func(state persistence.Set) func(int32) bool { return newCutPredicate(s.graph, state) }
+	changed, directories := selectRestartChanges(s.builder, crash, reference, s.program, getCut, result.DamagedFiles)
+	assumptions := finding.AddRestartDamage(s.graph.Trace, found, slices.Concat(result.DamagedFiles, directories), slices.Concat(changed, directories))
+	if len(assumptions) > len(found.Assumptions) {
 		s.result.Damage = append(s.result.Damage, report.Finding{ID: found.ID, Assumptions: assumptions})
 	}
 }
