@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"lakemoor.example/crashcut/internal/input/sourcetext"
@@ -44,7 +45,7 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 		function, source := describeSite(t, failed.Site)
 		cause.condition = fmt.Sprintf("%s fails in %s", name, function)
 		cause.fix = fmt.Sprintf("Handle the error of the %s at %s. The call may have taken effect in whole, in part or not at all.", name, source)
-		if layer == task.Application && path.IsAbs(failed.Path) {
+		if layer == task.Application && path.IsAbs(failed.Path) && isFailedByFault(t, index, failed) {
 			cause.assumption = describeSuccess(t, failed)
 		}
 	case event.Name == trace.DiskError:
@@ -57,6 +58,21 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 		cause.fix = "Make each later sync resend what the server has lost, or fail. Make resent requests idempotent, and repair at the start."
 	}
 	return cause
+}
+
+// isFailedByFault reports whether the error of failed is due to the event with the index fault. A call with ordinary errors,
+// such as EEXIST, must contain the fault. A valid fsync or write has one only if its file has been removed.
+func isFailedByFault(t *trace.Trace, fault int32, failed *trace.Call) bool {
+	if getEventCall(t, fault) == failed {
+		return true
+	}
+	removesFile := func(call trace.Call) bool {
+		isSameFile := func(id uint64) bool { return id != 0 && (id == failed.FileID || failed.FileID == 0) }
+		isUnlink := strings.TrimPrefix(call.Name, trace.FailedPrefix) == "unlink"
+		return call.Begin < failed.End && (isSameFile(call.ReplacedID) || isUnlink && (call.FileID == 0 || isSameFile(call.FileID)))
+	}
+	name := strings.TrimPrefix(failed.Name, trace.FailedPrefix)
+	return (name == "fsync" || name == "write") && !slices.ContainsFunc(t.Calls, removesFile)
 }
 
 // describeSuccess returns the assumption that no fault makes the calls with the name and the path of failed fail.
