@@ -1,10 +1,10 @@
-# A `mkstemp` name made the finding of an unchanged program `new`
+# A `mkstemp` name makes the finding of an unchanged program `new`
 
-- **Found by:** the independent test of clients at 7e523be5 (`random-temporary-name-makes-finding-new`).
-- **Symptom:** each run had another finding ID and other rules.
+- **Found by:** the independent test of clients at 7e523be5.
+- **Symptom:** each run has another finding ID and other rules.
 - **Cause:** a file is identified by its final name, which stays random unless the file is renamed.
-- **Fix:** the tracer names a call `mkstemp` if it has the flags and the mode of that function, and a name that can be random. IDs and rules have `{#}`
-  for the last 6 to 8 characters of the last long word of such a name.
+- **Failed attempt:** 714e83e1 masked a name if its `open` had the flags and the mode of `mkstemp`. Constant names such as `cache_v2.db` have them too, so a new
+  bug in `state_v2.db` was `known` and `ACCEPTED` (the independent test of the gate at a51e94e2). It also guessed the wrong part before a suffix without a dot.
 - **Rejected:** masking every removed file, which would merge the findings of unrelated fixed names.
-- **Limit:** two such files with the same remaining name share their rules. A directory, a suffix of six letters and `--stacks` are not covered.
-- **Tests:** the case, and `TestSplitRandomName`.
+- **Still open:** one run cannot show that a name is random. A comparison of the names of two runs could.
+- **Tests:** in `clients`, `fixed-name-is-masked-as-mkstemp`, and the expected failures `random-temporary-name-makes-finding-new` and `mkstemp-suffix-without-a-dot-is-new`.

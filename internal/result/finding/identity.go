@@ -345,5 +345,5 @@ func (s side) getPublishedPath(t *trace.Trace) string {
 	if !path.IsAbs(final) {
 		return final
 	}
-	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(maskRandomName(t, final)))
+	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(final))
 }

@@ -2,10 +2,8 @@ package finding
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/assumption"
 )
 
@@ -30,20 +28,6 @@ func GetStablePath(filePath string) string {
 		return timestampNumber.ReplaceAllLiteralString(match, assumption.AnyNumber)
 	})
 	return replaceVolatileParts(pattern, volatilePathPart)
-}
-
-// maskRandomName returns filePath with a long number in place of its random part, if mkstemp has created it in t.
-func maskRandomName(t *trace.Trace, filePath string) string {
-	isTemporary := func(site int32) bool {
-		return site != trace.None && strings.HasPrefix(t.Sites[site].File, trace.TemporaryCallName+" in ")
-	}
-	prefix, random, suffix := trace.SplitRandomName(filePath)
-	if random == "" || strings.Trim(random, "0123456789") == "" || // A number is volatile already, and can be longer.
-		!slices.ContainsFunc(t.Calls, func(call trace.Call) bool { return call.Path == filePath && isTemporary(call.Site) }) &&
-			!slices.ContainsFunc(t.Events, func(event trace.Event) bool { return event.Path == filePath && isTemporary(event.Site) }) {
-		return filePath
-	}
-	return prefix + "0000000" + suffix
 }
 
 // getStableLabel is GetStablePath for a printed line.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -37,18 +36,6 @@ func (c *call) getOpenFlags(a argument) uint64 {
 	}
 }
 
-// isTemporaryCreation reports whether c has the flags and the mode of mkstemp, and a name that can be random.
-// A name of lowercase letters is common only in Python, which adds O_NOFOLLOW.
-func (c *call) isTemporaryCreation(a argument, filePath string) bool {
-	const temporaryFlags, temporaryMode = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, 0o600
-	flags := c.getOpenFlags(a)
-	if flags&temporaryFlags != temporaryFlags || c.name == "openat2" || c.getArgument(a.pathIndex+2)&0o777 != temporaryMode {
-		return false
-	}
-	_, random, _ := trace.SplitRandomName(filePath)
-	return random != "" && (flags&unix.O_NOFOLLOW != 0 || strings.Trim(random, "abcdefghijklmnopqrstuvwxyz_") != "")
-}
-
 func decodeOpen(a argument) func(*call) {
 	return func(c *call) {
 		flags := c.getOpenFlags(a)
@@ -75,11 +62,7 @@ func decodeOpen(a argument) func(*call) {
 			}
 		case flags&(unix.O_CREAT|unix.O_TRUNC) != 0:
 			c.isPlainOpen = target.getType() != 0 && flags&unix.O_TRUNC == 0
-			isTemporary := c.isTemporaryCreation(a, target.Path)
 			c.declareStep(trace.Create, target, func(int64) {
-				if isTemporary {
-					c.name = trace.TemporaryCallName
-				}
 				if target.getType() == 0 {
 					c.addNameEvent(target, trace.Event{Op: trace.Create})
 				} else if flags&unix.O_TRUNC != 0 && target.Size > 0 {

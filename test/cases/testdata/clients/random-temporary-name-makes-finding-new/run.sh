@@ -1,5 +1,6 @@
 #!/bin/bash
 # Bug: The finding of an unchanged traced program is new in every run, and cannot stay accepted, if it involves a removed mkstemp file
+# known-bug
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 # requires: python3
 finish_test() { echo "$2"; exit "$1"; }
