@@ -6,7 +6,7 @@
 |---|---|---|
 | upgrade fault test | any comparison of a job that the upgrade ends | its counts, findings and files must be a part of the undisturbed result (`TestJobThatTheUpgradeEndsHasAPartOfItsResult`) |
 | the same | that a rejected request which spans the upgrade makes no job | only a job that the earlier nodes have committed may exist (`TestUpgradedNodesMakeNoJobForARequestThatTheyReject`) |
-| `exclusion-is-no-fix`, `narrower-server-is-no-fix`, `checker-helper-change-is-fixed`, `installed-checker-helper` | a control with another result than the bug | each has one. A real fix of a traced program is `fixed` (`tracing/added-sync-is-never-fixed`) |
+| `exclusion-is-no-fix`, `narrower-server-is-no-fix`, `checker-helper-change-is-fixed`, `installed-checker-helper` | a control with another result than the bug | each has one. That a real fix of a traced program is also `absent` is the expected failure `tracing/added-sync-is-never-fixed` |
 | `failed-concurrent-submit` | its interleaving | a full pipe blocks the first submit before its commit, and both orders have one expected result. Stopping it with a signal raced with the commit |
 | `masked-bug-in-other-file-is-marked-fixed` | its `verify` | `verify` must say `still failing` |
 | `TestUnmodifiedBuildSurvivesEveryFault` | the default model | it runs both scripts there again |

@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/explicit"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -128,7 +129,7 @@ func executeRootUnit(ctx context.Context, spec job.Spec, tracePath string, envir
 		return describeInputError(err)
 	}
 	recorded := graph.Trace
-	if hasChangesHash(recorded) {
+	if sourcetext.IsRecordingOfRun(recorded) && recorded.Execution.Index == 0 {
 		if recorded, err = trace.ReadFile(tracePath); err != nil {
 			return describeInputError(err)
 		}

@@ -23,7 +23,7 @@ const earlierTraceFormat report.CoverageKind = "earlier_trace_format"
 var workloadNames = []string{"ranks", "idle_seconds", "setup", "run", "restart"}
 
 // SummarizeInputs returns the configuration of a job, and the coverage entries that follow from its trace alone.
-// recorded must have its data if hasChangesHash holds.
+// The first execution of a script must have its data.
 func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summary) {
 	source := sourcetext.ParseWorkload(recorded.Workload).IncludeIndirectWrites()
 	var checker []byte
@@ -57,9 +57,6 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 			changes = append(changes, unsynchronized.FormatUndocumentedCode("restart")...)
 			configuration.ChangesHash, configuration.SyncCount = hashCode(changes), syncCount
 		}
-	} else if hasChangesHash(recorded) {
-		changes, syncCount := formatTracedChanges(recorded)
-		configuration.ChangesHash, configuration.SyncCount = hashCode(changes), syncCount
 	}
 	if recorded.Target != "" {
 		configuration.RankCount = len(recorded.Processes) - len(recorded.Servers)

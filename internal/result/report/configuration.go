@@ -35,8 +35,8 @@ type Configuration struct {
 	WorkloadHash string `json:"workload_hash,omitempty"`
 	// UnsynchronizedHash is the WorkloadHash of a script without the statements that only sync or wait at a barrier.
 	UnsynchronizedHash string `json:"unsynchronized_hash,omitempty"`
-	// SyncCount is the number of syncs and barriers in the first execution of a script or a traced program. ChangesHash is that
-	// of its changes and marks, and of restart without syncs.
+	// SyncCount is the number of syncs and barriers in the first execution of a script. ChangesHash is that of its changes
+	// and marks, and of restart without syncs.
 	SyncCount   int    `json:"sync_count,omitempty"`
 	ChangesHash string `json:"changes_hash,omitempty"`
 	// TasksHash has a hash of the calls of a concurrent traced program, without offsets and data, for each of its trace.CallOrders.

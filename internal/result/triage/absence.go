@@ -45,8 +45,8 @@ func ExplainAbsence(finding report.Finding, earlier report.Summary, current repo
 	isOfFirstExecution := finding.Crash == nil || finding.Crash.Execution == 0 // ChangesHash describes no other.
 	isOtherSynchronization := isOtherWorkload && (b.UnsynchronizedHash != "" && a.UnsynchronizedHash == b.UnsynchronizedHash ||
 		isOfFirstExecution && b.ChangesHash != "" && a.ChangesHash == b.ChangesHash && b.SyncCount > a.SyncCount)
-	// Nothing identifies a checker program's environment, and only its changes identify a traced program.
-	isControlled := !mayDependOnCheck(finding) || (b.IsScript || isOtherSynchronization) && !b.HasCheckerProgram
+	// Nothing identifies a checker program's environment, or the code of a traced program.
+	isControlled := !mayDependOnCheck(finding) || b.IsScript && !b.HasCheckerProgram
 	if len(criteria) == 0 && isControlled && (isOtherBuild && !isOtherWorkload || isApplication && isOtherSynchronization) {
 		return Absence{Change: Fixed, HasSameCriteria: true}
 	}

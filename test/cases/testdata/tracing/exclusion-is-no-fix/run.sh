@@ -16,6 +16,6 @@ trace_job() {
 trace_job : other
 crashcut check --json job.trace >baseline.json
 trace_job sync other
-crashcut check --quiet job.trace --baseline baseline.json | grep 'application, fixed' || exit 2 # Control.
+crashcut check --quiet job.trace --baseline baseline.json | grep -A 2 'application, absent' | grep 'changed: workload$' || exit 2 # Control.
 trace_job : file
 crashcut check --quiet job.trace --baseline baseline.json | grep -A 2 'application, absent' | grep 'changed: workload, --exclude$'

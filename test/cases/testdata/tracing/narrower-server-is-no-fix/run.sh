@@ -25,8 +25,7 @@ for flag in --server --stripefs; do
 		trace_job : data
 		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, known' || exit 2 # Control.
 		trace_job sync data
-		[ $checker = check.star ] && mark=fixed || mark=absent
-		crashcut check --quiet job.trace --baseline baseline.json | grep "application, $mark" || exit 2
+		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 2
 		trace_job : data/logs
 		crashcut check --quiet job.trace --baseline baseline.json | grep 'application, absent' || exit 1
 	done
