@@ -172,7 +172,7 @@ func (x *classIndex) indexChanges() {
 			x.locateMetadata(&located, c.DirectoryIDs, diskEvents[c.Call])
 		default:
 			if _, isListed := pieces[c.Call]; !isListed {
-				pieces[c.Call] = graph.ListDiskWrites(t, call.Data, diskEvents[c.Call])
+				pieces[c.Call] = x.graph.ListDiskWrites(c.Call, diskEvents[c.Call])
 			}
 			if events := diskEvents[c.Call]; len(events) > 0 {
 				located.stepIndex = x.findStep(c.Call, events[0])
@@ -220,7 +220,7 @@ func (x *classIndex) locateData(located *locatedChange, c graph.Change, pieces [
 	if len(pieces) > 0 {
 		offset := int(c.Offset - t.Calls[c.Call].Offset)
 		written := pieces[max(0, sort.Search(len(pieces), func(index int) bool { return pieces[index].Offset > offset })-1)]
-		server, end := int(t.Events[written.Event].Process), written.Offset+len(t.Events[written.Event].Data)
+		server, end := int(t.Events[written.Event].Process), written.Offset+written.Length
 		at.offset = (server - p.ServerCount - at.object.recordedServer + p.StorageCount) % p.StorageCount
 		located.stepIndex = x.findStep(c.Call, written.Event)
 		if p.HasLocalChanges && c.Kind == graph.Data && !written.IsAmbiguous && offset < end && server >= p.ServerCount {

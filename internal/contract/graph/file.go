@@ -12,6 +12,7 @@ import (
 type file struct {
 	// directoryID is the directory in which the file was created.
 	directoryID uint64
+	creation    *trace.Call
 	// calls are the writes and the truncates, in the order of their effects.
 	calls []*call
 	// size is sorted by the number of earlier truncates, and then by value, because writes commute.

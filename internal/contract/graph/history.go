@@ -99,7 +99,7 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 		if c.Name == "mkdir" {
 			h.directories[c.FileID] = &directory{}
 		} else if c.isCreation() {
-			h.files[c.FileID] = &file{directoryID: c.DirectoryID, ordersSectors: guarantees.OrdersSector}
+			h.files[c.FileID] = &file{directoryID: c.DirectoryID, creation: c.Call, ordersSectors: guarantees.OrdersSector}
 			h.files[c.FileID].truncateOrder = rules.NewTruncateOrder(c.Call, guarantees)
 		}
 	}
@@ -134,7 +134,7 @@ func newHistory(recorded *trace.Trace, calls []call, guarantees trace.Guarantees
 	}
 	h.addWriteBounds()
 	for _, f := range h.files {
-		f.addSectors(h.sectorSize)
+		f.addSectors(h.listAttempts(f), h.sectorSize)
 	}
 	h.linkChanges()
 	return h, nil

@@ -49,6 +49,8 @@ type call struct {
 	firstDataTime int32
 	// writeTimes has the time of the last disk write of the call, by server.
 	writeTimes map[int32]int32
+	// writeEvents are the disk writes of the call.
+	writeEvents []int32
 	// writeBounds are the ascending offsets inside sectors at which the servers have divided the data of the call.
 	writeBounds []int64
 

@@ -43,10 +43,12 @@ type attempt struct {
 	time int32
 	// isRepeated marks an attempt of a write that a truncate has overlapped.
 	isRepeated bool
+	// piece, unless nil, restricts the attempt to the data of one disk write, whose event is time.
+	piece *DiskWrite
 }
 
 // listAttempts returns the attempts of f.calls in their recorded order.
-func (f *file) listAttempts() (attempts []attempt) {
+func (h *history) listAttempts(f *file) (attempts []attempt) {
 	// writes[i] has the attempts that precede truncates[i].
 	writes, truncates := [][]attempt{nil}, []*call{}
 	for _, c := range f.calls {
@@ -59,26 +61,33 @@ func (f *file) listAttempts() (attempts []attempt) {
 			first--
 		}
 		for index := first; first < last && index <= last; index++ {
-			writes[index] = append(writes[index], attempt{c, sent.firstDataTime, true})
+			writes[index] = append(writes[index], attempt{call: c, time: sent.firstDataTime, isRepeated: true})
 		}
-		writes[last] = append(writes[last], attempt{c, min(sent.dataTime, sent.effectTime), false})
+		writes[last] = append(writes[last], attempt{call: c, time: min(sent.dataTime, sent.effectTime)})
 	}
 	for index, unsorted := range writes {
-		slices.SortStableFunc(unsorted, func(a, b attempt) int {
-			return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.time, b.time))
-		})
-		if attempts = append(attempts, unsorted...); index < len(truncates) {
+		slices.SortStableFunc(unsorted, compareAttempts)
+		if attempts = append(attempts, h.splitRacingWrites(unsorted)...); index < len(truncates) {
 			attempts = append(attempts, attempt{call: truncates[index]})
 		}
 	}
 	return attempts
 }
 
+func compareAttempts(a, b attempt) int {
+	return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.time, b.time))
+}
+
 // addSectors sets f.sectors and f.pieceSize.
-func (f *file) addSectors(sectorSize int64) {
+func (f *file) addSectors(attempts []attempt, sectorSize int64) {
 	f.sectors = map[int64]*sector{}
-	size := int64(0)
-	for _, a := range f.listAttempts() {
+	size, splitCalls := int64(0), map[*call]bool{}
+	for _, a := range attempts {
+		if a.piece != nil {
+			f.addPiece(a, sectorSize)
+			size, splitCalls[a.call] = max(size, a.getEnd()), true
+			continue
+		}
 		others := a.changes
 		if a.changes = nil; a.isTruncate() {
 			f.addTruncate(a.call, min(a.Offset, size), sectorSize)
@@ -87,6 +96,9 @@ func (f *file) addSectors(sectorSize int64) {
 			size = max(size, a.getEnd())
 		}
 		a.changes = append(a.changes, others...)
+	}
+	for c := range splitCalls {
+		c.sortChanges()
 	}
 	for _, index := range f.listSectors(func(_ int64, s *sector) bool { return len(s.extents) > 1 }) {
 		f.sectors[index].addTails(sectorSize)

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: Racing synced writes that leave mixed stripes are `PASSED` if one write overlaps two calls of the other rank
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

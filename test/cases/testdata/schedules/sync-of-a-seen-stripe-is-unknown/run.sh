@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A correct reader that syncs the stripe that it has seen is `UNKNOWN` if the write wraps around the servers
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

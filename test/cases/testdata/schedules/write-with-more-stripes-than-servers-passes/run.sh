@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A reader that sees one stripe of a write that wraps around the servers is assumed to sync a later stripe
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
