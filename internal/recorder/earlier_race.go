@@ -11,7 +11,12 @@ import (
 
 // listRacingChanges returns, in ascending order, the changes that conflict with the observation of rank at index, apart from
 // those that precede the end of an earlier wait.
-func (e steppedExecution) listRacingChanges(rank *tracedRank, index int) (changes []int) {
+func (e steppedExecution) listRacingChanges(rank *tracedRank, index int) []int {
+	return e.listRacingChangesSince(rank, 0, index)
+}
+
+// listRacingChangesSince is listRacingChanges without the waits of rank before the observation at firstWait.
+func (e steppedExecution) listRacingChangesSince(rank *tracedRank, firstWait, index int) (changes []int) {
 	for _, read := range e.listReads(rank.observations[index]) {
 		changes = append(changes, e.listConflicts(read)...)
 	}
@@ -21,7 +26,7 @@ func (e steppedExecution) listRacingChanges(rank *tracedRank, index int) (change
 	slices.Sort(changes)
 	// ordered has the reads of such waits and of the waits that happen before them, and lastOrdered the last change of each rank that one has seen.
 	var ordered []int
-	for _, observed := range rank.observations[:index] {
+	for _, observed := range rank.observations[firstWait:index] {
 		if observed.isPolled {
 			ordered = append(ordered, e.listReads(observed)...)
 		}

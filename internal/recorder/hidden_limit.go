@@ -57,7 +57,9 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 	hasKey := func(observed observation) bool {
 		return observed.observationKey == rank.observations[first].observationKey
 	}
-	if repeated.getErrorSite() != rank.getErrorSite() || countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
+	// A recursion that gets further in its last attempt has the error at a greater depth.
+	if describeFrames(repeated.getErrorSite()) != describeFrames(rank.getErrorSite()) ||
+		countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
 		return nil
 	}
 	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {

@@ -81,7 +81,7 @@ func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []ui
 
 // listToleratedIDs returns the IDs for the rank at rankIndex that are tolerated if rank tolerates ended.
 func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, rankIndex int) []uint64 {
-	if !rank.hasReturned || rank.result != nil {
+	if !rank.hasReturned || rank.result != nil || ended.hasSucceeded {
 		return nil
 	}
 	switch ids := e.getTimeoutIDs(rank, ended, rankIndex); {
@@ -135,7 +135,7 @@ func (e steppedExecution) toleratesTimeout(rank *tracedRank, ended *timeout, run
 	if index < 0 {
 		return true, nil
 	}
-	late, racing := rank.observations[index], e.listRacingChanges(rank, index)
+	late, racing := rank.observations[index], e.listRacingChangesSince(rank, ended.end, index)
 	if !slices.ContainsFunc(changes, func(change int) bool { return slices.Contains(racing, change) }) {
 		return true, nil
 	}
@@ -160,7 +160,8 @@ func (e steppedExecution) toleratesTimeout(rank *tracedRank, ended *timeout, run
 	}
 	if !late.isPolled {
 		probed, err := runProbe(attempts[0].steps[0], newPreferenceRestriction(rank.index))
-		if err != nil || !probed.ranks[rank.index].hasRetried(isLateCall) {
+		isRetry := func(observed observation) bool { return observed.name == late.name && isLateCall(observed) }
+		if err != nil || !probed.ranks[rank.index].hasRetried(isRetry) {
 			return false, err
 		}
 	}

@@ -57,7 +57,15 @@ func bindsVariable(node syntax.Node) bool {
 func (l *loopSite) addCyclicMessageHooks(body []syntax.Stmt, messages map[*syntax.ExprStmt]cyclicMessage) {
 	for _, statement := range listStatements(body) {
 		call, _ := statement.(*syntax.ExprStmt)
-		if message, isCyclic := messages[call]; isCyclic {
+		message, isCyclic := messages[call]
+		if isCyclic && !l.mayCallIO { // The search skips no iteration of this loop, so one evaluation suffices.
+			syntax.Walk(call, func(node syntax.Node) bool {
+				if variable, isName := node.(*syntax.Ident); isName && variable.Name == dividendName {
+					variable.Name = message.counter
+				}
+				return true
+			})
+		} else if isCyclic {
 			position := syntax.Start(call)
 			call.X = l.newHookCall(cyclicMessageHook, position, &syntax.Ident{NamePos: position, Name: message.counter},
 				&syntax.LambdaExpr{Lambda: position, Body: message.divisor},

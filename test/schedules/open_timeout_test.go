@@ -3,6 +3,8 @@ package schedules
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
@@ -76,4 +78,70 @@ def run(io, rank):
 		}
 	}
 	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` after a timeout that only two reversed races avoid", violation)
+}
+
+// In each script of testdata/partial_results, a longer limit avoids the error in every schedule.
+func TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding(t *testing.T) {
+	t.Parallel()
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/partial_results/*.star"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
+			testutil.ExpectKnownBug(t, "A `fail` after a timeout is `FAILED` if the rank elsewhere accepts a timeout of that wait", violation)
+		})
+	}
+}
+
+func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
+	t.Parallel()
+	_, violation := searchScript(t, generateWaitingScript(1153).source, 0)
+	testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if a marker is created and removed during its last attempt", violation)
+}
+
+// searchScript searches source with schedule.Search.Lead set to lead, until it is complete or a class has a rank error.
+func searchScript(t *testing.T, source string, lead int) (executionCount int, rankError error) {
+	t.Helper()
+	servers := testutil.RequireValue(workload.Options{}.GetServers())(t)
+	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
+	classes := loaded.NewJob(t.Context()).NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(servers) })
+	search := schedule.NewSearch(0)
+	for generation := 0; !search.GetBound().IsComplete; {
+		// The first task of the unbounded search selects the reductions of both.
+		if search.Lead = -1; generation == search.Generation {
+			search.Lead = lead
+		}
+		generation = search.Generation
+		for _, next := range search.TakeTasks() {
+			class := testutil.RequireValue(classes.RecordClass(t.Context(), next))(t)
+			if executionCount++; search.AddResult(class.Result) && listRankErrors(class.Trace) != nil {
+				return executionCount, fmt.Errorf("a class has the errors %q, expected none", listRankErrors(class.Trace))
+			}
+		}
+	}
+	return executionCount, nil
+}
+
+func TestRemainderOfAnExpressionInAMessageAddsNoExecution(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def run(io, rank):
+    if rank == 0:
+        return io.create("/ready")
+    for index in range(12):
+        if io.exists("/ready"):
+            return
+        print("waited", %s)
+    fail("timeout")
+`
+	expected := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, "index % 4"), -1))(t)
+	for _, message := range []string{`index // 60 % 60, index % 60`, `"." * ((index + 1) % 4)`} {
+		t.Run(message, func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			if actual := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, message), -1))(t); actual > expected {
+				violation = fmt.Errorf("the search has %d executions, expected %d", actual, expected)
+			}
+			testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if it prints a remainder of an expression", violation)
+		})
+	}
 }

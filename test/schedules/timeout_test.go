@@ -128,3 +128,15 @@ def run(io, rank):
 		}
 	}
 }
+
+// An evaluation of the message for each remainder would exceed the limit of interpreter steps.
+func TestRemainderInALoopWithoutCallsCausesNoError(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def run(io, rank):
+    for index in range(100000 * rank):
+        print("level %d of column %d" % (index % 256, index // 256))
+    io.create("/f%d" % rank)
+`
+	testutil.RequireValue(searchScript(t, source, -1))(t)
+}

@@ -1,0 +1,11 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def run(io, rank):
+    if rank == 0:
+        touch(io, "/input")
+        return touch(io, "/pause")
+    for item in [1, 2, 3]:
+        if io.exists("/pause"):
+            print("paused")
+    io.read_file("/input")

@@ -1,0 +1,10 @@
+ranks = 2
+def acquire(io):
+    delays = [1, 2, 4]
+    while io.attempt(io.mkdir, "/lock"):
+        if not delays:
+            fail("timeout")
+        delays.pop()
+def run(io, rank):
+    acquire(io)
+    io.rmdir("/lock")

@@ -1,0 +1,9 @@
+ranks = 2
+def acquire(io, delays = [1, 2, 4]):
+    if io.attempt(io.mkdir, "/lock") == None:
+        return
+    delays or fail("timeout")
+    acquire(io, delays[1:])
+def run(io, rank):
+    acquire(io)
+    io.rmdir("/lock")

@@ -1,0 +1,11 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def run(io, rank):
+    if rank == 0:
+        return touch(io, "/a")
+    delays = [1, 2, 4]
+    while io.attempt(io.open, "/a"):
+        if not delays:
+            fail("timeout")
+        delays.pop(0)

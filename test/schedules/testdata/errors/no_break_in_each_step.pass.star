@@ -1,0 +1,13 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def run(io, rank):
+    if rank == 0:
+        touch(io, "/input")
+        return touch(io, "/ready")
+    for step in range(2):
+        is_ready = False
+        for _ in range(4):
+            is_ready = is_ready or io.exists("/ready")
+        io.read_file("/input")
+        touch(io, "/out%d" % step)

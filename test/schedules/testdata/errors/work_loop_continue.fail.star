@@ -1,0 +1,14 @@
+ranks = 2
+def put(io, path, data):
+    file = io.create(path + ".tmp")
+    io.write(file, 0, data)
+    io.close(file)
+    io.rename(path + ".tmp", path)
+def run(io, rank):
+    if rank == 0:
+        return put(io, "/grid", "x")
+    for name in ["u", "v", "w"]:
+        if not io.exists("/grid"):
+            continue
+        put(io, "/" + name, io.read_file("/grid"))
+    io.exists("/w") or fail("no output")
