@@ -84,8 +84,9 @@ func TestNonterminatingRecoverIsUnknown(t *testing.T) {
 		t.Fatal(err)
 	}
 	result := runCheck(t, exitUnknown, "--target", targetPath, "--executions", "1", "testdata/restarts/move.star")[0]
-	if len(result.Unexplorable) != 2 || !strings.HasPrefix(result.Unexplorable[1].Source, "stripefs/restart.go:") {
-		t.Errorf("the unexplorable states are %+v, expected the line of the loop, after one crash and after two", result.Unexplorable)
+	if len(result.Unexplorable) != 3 || !strings.HasPrefix(result.Unexplorable[1].Source, "stripefs/restart.go:") ||
+		!strings.HasPrefix(result.Unexplorable[2].Source, "the remaining races were not judged") {
+		t.Errorf("the unexplorable states are %+v, expected the line of the loop after one crash and after two, and the skipped races", result.Unexplorable)
 	}
 }
 
