@@ -4,7 +4,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -28,15 +27,12 @@ type pathUse struct {
 	isAncestor, usesDisk, isHandler bool
 }
 
-// listUsesWithAncestors returns the uses of the paths of request, and of the directories above them. An fsync_dir has none:
-// no rank observes it, and it would conflict with every line that names a path below its directory.
+// listUsesWithAncestors returns the uses of the paths of request, and of the directories above them.
 func (request *sentRequest) listUsesWithAncestors(t *Trace, isHandler bool) (uses []pathUse) {
 	names := []string{request.readPath}
 	if request.call != trace.None {
 		call := &t.Calls[request.call]
-		if names = []string{call.Path, call.NewPath}; strings.TrimPrefix(call.Name, trace.FailedPrefix) == "fsync_dir" {
-			return nil
-		}
+		names = []string{call.Path, call.NewPath}
 	}
 	for index, name := range names {
 		if index > 0 && name == "" {
