@@ -15,7 +15,7 @@ const (
 	// An integer becomes a sum if it has more than eagerLimit*sumValuesPerEagerCase values, and more than eagerLimit for each term.
 	sumValuesPerEagerCase = 16
 	// With sumState.postponesSums, it must have more than postponedValueLimit values, or more than postponedCaseLimit cases.
-	postponedValueLimit, postponedCaseLimit = 1 << 15, 1 << 10
+	postponedValueLimit, postponedCaseLimit = 1 << 15, 1 << 15
 	// sumMagnitudeLimit bounds the offset of a sum and each of its terms.
 	sumMagnitudeLimit = 1 << 40
 )
