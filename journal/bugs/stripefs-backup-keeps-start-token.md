@@ -5,4 +5,4 @@
 - **Symptom:** a job writes to a file on metadata1 after that backup. After the restore its `fsync` succeeds, and the write is lost.
 - **Cause:** `start_token.go` assumes that the server whose token a client holds has started since the backup. metadata1 has not, its token is in the saved tables of metadata0,
   and `adoptStartToken` replaces the new token of metadata0 by it.
-- **Test:** none.
+- **Test:** `TestClientIsRefusedAfterRestoreOfBackupWithRunningMetadataServer` is expected to fail.

@@ -6,4 +6,4 @@
   The history is linearizable, but breaks the documented rule for conflicts.
 - **Cause:** `isLate` checks `opWriteIntent` only against `directoryRenameKey`. Name locks do not stop writes through a handle, and the inodes of `listAffectedPaths`
   are checked only for `opRename` and `opRemoveEntry`.
-- **Test:** none.
+- **Test:** `TestLateMoveKeepsFileThatWasSyncedThroughHandle` is expected to fail.

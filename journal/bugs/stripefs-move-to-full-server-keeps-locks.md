@@ -5,4 +5,4 @@
 - **Symptom:** both parents and the moved tree return `ENOSPC`, also after a clean restart, so no job can remove the files that fill the disk. Also in 76ef93c.
 - **Cause:** after `opWriteIntent` the move must complete, but the inode that `opCommitMove` needs is not secured before, and `runWithReserve` covers only activations.
   Each client that completes the move repeats the failing step.
-- **Test:** none.
+- **Test:** `TestClientFreesSpaceAfterMoveToFullServer` is expected to fail.

@@ -1,0 +1,139 @@
+package stripefs_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"syscall"
+	"testing"
+
+	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// limitedDisk returns ENOSPC for a new inode beyond inodeLimit, and for each write while rejectsWrites.
+type limitedDisk struct {
+	disk.Disk
+	t             *testing.T
+	inodeLimit    int
+	rejectsWrites bool
+}
+
+func (d *limitedDisk) countInodes(name string) int {
+	inodeCount := 1
+	if testutil.RequireValue(d.GetKind(name))(d.t) != disk.File {
+		for _, child := range testutil.RequireValue(d.List(name))(d.t) {
+			inodeCount += d.countInodes(path.Join(name, child))
+		}
+	}
+	return inodeCount
+}
+
+func (d *limitedDisk) createInode(create func(string) error, name string) error {
+	if _, err := d.List(name); errors.Is(err, syscall.ENOENT) && d.countInodes("/") >= d.inodeLimit {
+		return syscall.ENOSPC
+	}
+	return create(name)
+}
+
+func (d *limitedDisk) Create(name string) error     { return d.createInode(d.Disk.Create, name) }
+func (d *limitedDisk) Mkdir(name string) error      { return d.createInode(d.Disk.Mkdir, name) }
+func (d *limitedDisk) Allocate(string, int64) error { return nil }
+
+func (d *limitedDisk) WriteAt(name string, data []byte, offset int64) error {
+	if d.rejectsWrites {
+		return syscall.ENOSPC
+	}
+	return d.Disk.WriteAt(name, data, offset)
+}
+
+// startLimitedCluster returns a cluster in which server runs on a limitedDisk, as yet without limits.
+func startLimitedCluster(t *testing.T, server int) (*faultyCluster, *limitedDisk) {
+	cluster := startInactiveCluster(t, stripefs.DefaultModel)
+	local := &limitedDisk{Disk: cluster.disks[server], t: t, inodeLimit: math.MaxInt}
+	handler, stop, err := stripefs.StartProcess(server, local, &cluster.LocalCluster, cluster.model, "CLUSTER")
+	requireNoError(t, err)
+	cluster.handlers[server], cluster.stops[server] = handler, stop
+	return cluster, local
+}
+
+// exhaustInodes sets inodeLimit, and creates the files 0, 1, ... in directory until ENOSPC.
+func (d *limitedDisk) exhaustInodes(client *stripefs.Client, directory string) {
+	const freeCount = 12
+	d.inodeLimit = d.countInodes("/") + freeCount
+	var err error
+	for index := 0; err == nil && index <= freeCount; index++ {
+		err = newCreateCall(fmt.Sprint(directory, "/", index))(client)
+	}
+	requireError(d.t, err, syscall.ENOSPC.Error())
+	runCalls(d.t, client, (*stripefs.Client).SyncAll)
+}
+
+func TestRemovalDeletesChunksOfFailedWrite(t *testing.T) {
+	t.Parallel()
+	listLeaksAfterRemoval := func(preparation ...clientCall) []string {
+		cluster, local := startLimitedCluster(t, stripefs.MetadataServerCount)
+		client := stripefs.NewClient(cluster)
+		runCalls(t, client, newWideCreateCall("/file"))
+		local.rejectsWrites = true
+		requireError(t, newWriteCall("/file", 0, 1<<20)(client), syscall.ENOSPC.Error())
+		runCalls(t, client, append(preparation, newPathCall((*stripefs.Client).Unlink, "/file"), newPathCall((*stripefs.Client).SyncDirectory, "/"))...)
+		return listLeaks(t, cluster.listDisks())
+	}
+	if leaks := listLeaksAfterRemoval(newTruncateCall("/file", 1<<20)); leaks != nil {
+		t.Fatalf("with a size that covers the write, %v remain, expected none", leaks)
+	}
+	var violation error
+	if leaks := listLeaksAfterRemoval(); leaks != nil {
+		violation = fmt.Errorf("%v remain, expected none", leaks)
+	}
+	testutil.ExpectKnownBug(t, "the chunks of a write that returned ENOSPC survive unlink and fsync_dir", violation)
+}
+
+// /work is on metadata1, and the root and /work/run are on metadata0.
+func TestClientFreesSpaceAfterMoveToFullServer(t *testing.T) {
+	t.Parallel()
+	cluster, local := startLimitedCluster(t, 0)
+	client, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+	runCalls(t, client, newPathCall(mkdir, "/work"), newPathCall(mkdir, "/work/run"))
+	local.exhaustInodes(client, "/work/run")
+	runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/work/run/1"), (*stripefs.Client).SyncAll)
+	local.inodeLimit = local.countInodes("/")
+	if _, err := client.Rename("/work/run", "/published"); !errors.Is(err, syscall.ENOSPC) {
+		requireNoError(t, err)
+	}
+	_, violation := stripefs.NewClient(cluster).Unlink("/work/run/0")
+	if errors.Is(violation, syscall.ENOENT) {
+		_, violation = stripefs.NewClient(cluster).Unlink("/published/0")
+	}
+	testutil.ExpectKnownBug(t, "a rename to a full metadata server keeps its locks", violation)
+}
+
+// /archive is on metadata1, and /scratch and /run are on metadata0.
+func TestAcceptanceNeedsNoFreeInode(t *testing.T) {
+	t.Parallel()
+	acceptCopy := func(freeCount int) error {
+		cluster, local := startLimitedCluster(t, 0)
+		client, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+		runCalls(t, client, newPathCall(mkdir, "/archive"), newPathCall(mkdir, "/scratch"), newPathCall(mkdir, "/run"),
+			newCreateCall("/run/result"), (*stripefs.Client).SyncAll)
+		swapDisks := cluster.copyDisks(1)
+		runCalls(t, client, newRenameCall("/run", "/archive/run"))
+		local.exhaustInodes(client, "/scratch")
+		local.inodeLimit = local.countInodes("/") + freeCount
+		swapDisks()
+		disks := cluster.listDisks()
+		disks[0] = local
+		requireError(t, stripefs.CheckDiskAges(disks), "metadata1 is an earlier copy")
+		for _, runStep := range []func([]disk.Disk) error{stripefs.PrepareAcceptance, stripefs.Recover, stripefs.AcceptDisks} {
+			if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	requireNoError(t, acceptCopy(100))
+	testutil.ExpectKnownBug(t, "the acceptance of an earlier copy fails if metadata0 has no free inode", acceptCopy(0))
+}
