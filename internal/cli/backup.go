@@ -36,7 +36,7 @@ DIR appears once it is complete and synced. It needs an operator's credential, a
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Saved the cluster %s to %s (jobs: %d, blobs: %d).\n",
 				summary.ClusterID, outputDirectory, summary.JobCount, summary.BlobCount)
-			return reportLostBlobs(summary, "no node has")
+			return reportLosses(summary, "no node has")
 		},
 	}
 	addConfigFlag(command)
@@ -96,16 +96,26 @@ func reportRestoreLosses(command *cobra.Command, summary backup.RestoreSummary) 
 	if summary.OmittedJobCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "--ledger-from has omitted %d jobs that another SOURCE has.\n", summary.OmittedJobCount)
 	}
-	err := reportLostBlobs(summary.Summary, "no SOURCE has")
+	err := reportLosses(summary.Summary, "no SOURCE has")
 	if summary.LaterStore != "" {
 		err = withExitStatus(exitIncomplete, errors.Join(
-			fmt.Errorf("%s has seen a later revision than the intact ledgers have, so they may lack acknowledged jobs", summary.LaterStore), err))
+			fmt.Errorf("%s has seen a later revision than the intact ledgers have, or one of another history, so they may lack acknowledged jobs", summary.LaterStore), err))
 	}
 	if summary.MayLackJobs {
 		return withExitStatus(exitIncomplete,
 			errors.Join(errors.New("the intact ledgers are no majority of the coordinators, so they may lack acknowledged jobs"), err))
 	}
 	return err
+}
+
+// reportLosses returns the error for what a backup and a restore can both lack.
+func reportLosses(summary backup.Summary, subject string) error {
+	err := reportLostBlobs(summary, subject)
+	if summary.Rollback == "" {
+		return err
+	}
+	return withExitStatus(exitIncomplete, errors.Join(
+		fmt.Errorf("the output is usable, but may lack acknowledged jobs, because the coordinators have reported: %s", summary.Rollback), err))
 }
 
 func reportLostBlobs(summary backup.Summary, subject string) error {

@@ -16,6 +16,8 @@
   no earlier format changes, and a coordinator of 76ef93c refuses the call without an effect.
 - **Test:** `TestStoredObservationStopsAClusterThatWasCopiedBack`, `TestObservationsOfOneHistoryAreNoRollback`, `TestStoreWithALaterRevisionShowsAnOutdatedCopy`.
 
+Later fixes: [a node that connects late](cluster-late-observation.md), and [a proof that was dropped](cluster-ignored-rollback.md).
+
 ## What remains
 
 **No fix is possible if nothing that is consulted has changed since the copy.** In one history all coordinators stop at time t, and start later. In another they are copied
@@ -24,6 +26,7 @@ restart. Likewise, the inputs of `cluster restore` are equal whether a coordinat
 
 **These could be detected, and are not:**
 
-- The last 2 s before the coordinators stopped, or about 5 s for `cluster restore`. An acknowledgement would have to wait for a worker's disk.
-- A node that connects only after the new history has passed its revision and has had another election. The ledger would have to keep the ID of each leadership.
-- A later directory of a coordinator that returns after the new history has begun, if no worker or storage node has stopped that. It needs the same IDs in the log.
+- The last 2 s before the coordinators stopped, or about 5 s for `cluster restore`. An acknowledgement would have to wait for a worker's disk, so a cluster
+  without a live worker could accept no job. A client has no stored state, and its word must not stop the cluster.
+- A later directory of a coordinator that the operator puts back after the new history has begun, if no worker or storage node has stopped that. One that was
+  merely down is no such case: after a restart of a majority, the cluster waits for it, and elects its log.

@@ -8,4 +8,6 @@ type Snapshot struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 	Data  []byte `json:"data"`
+	// Rollback, unless empty, describes the proof that Data lacks acknowledged changes.
+	Rollback string `json:"rollback,omitempty"`
 }

@@ -5,6 +5,8 @@ type LedgerObservation struct {
 	// LeadershipID is drawn at random at each election, because two histories can have the same terms.
 	LeadershipID string `json:"leadership_id"`
 	Revision     uint64 `json:"revision"`
+	// ProposerID is the LeadershipID under which Revision was proposed. It is empty before engine version 8.
+	ProposerID string `json:"proposer_id,omitempty"`
 }
 
 // CompareLedger takes the caller's latest observation, and returns the leader's. If the argument proves that the ledger

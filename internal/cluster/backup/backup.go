@@ -26,6 +26,8 @@ type Summary struct {
 	JobCount, BlobCount int
 	// LostBlobCount is the number of blobs that the ledger names, and of which the source has no intact copy.
 	LostBlobCount int
+	// Rollback, unless empty, describes the proof that the ledger lacks acknowledged changes.
+	Rollback string
 }
 
 func newSummary(clusterID string, content *ledger.Ledger, lostBlobCount int) Summary {
@@ -67,8 +69,9 @@ func Save(
 				continue
 			}
 			summary = newSummary(credential.GetClusterID(), content, len(failures))
+			summary.Rollback = snapshot.Rollback
 			position := replication.Position{Term: snapshot.Term, Index: snapshot.Index}
-			return errors.Join(archive.AddBases(),
+			return errors.Join(archive.AddBases(), WriteRollback(directory, snapshot.Rollback),
 				writeLedger(directory, summary.ClusterID, nil, replication.Snapshot{Position: position, Data: snapshot.Data}))
 		}
 	})

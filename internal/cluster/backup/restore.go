@@ -36,7 +36,7 @@ type RestoreSummary struct {
 	UnreadableLedgers []error
 	// MayLackJobs means that one of those, or a ledger that was not refilled after its loss, may have been the only one with an acknowledged job.
 	MayLackJobs bool
-	// LaterStore, unless empty, is a blob directory that has seen a later revision than any ledger has.
+	// LaterStore, unless empty, is a blob directory that has seen a revision that the restored ledger lacks.
 	LaterStore string
 }
 
@@ -74,8 +74,9 @@ func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary,
 		summary.Summary = newSummary(config.Authority.GetClusterID(), content, len(failures))
 		summary.OmittedJobCount, summary.UnreadableLedgers = sources.countOmittedJobs(latest), sources.ledgerErrors
 		summary.MayLackJobs = sources.countLostLedgers() > 0 && config.LedgerSource == "" && !sources.hasMajority()
+		summary.Rollback = sources.findRollback(config.LedgerSource)
 		if config.LedgerSource == "" {
-			summary.LaterStore = sources.findLaterStore(latest)
+			summary.LaterStore = sources.findLaterStore(latest, content)
 		}
 		members := replication.NewFounders(config.Authority.Coordinators)
 		return errors.Join(archive.AddBases(), writeLedger(dataDirectory, summary.ClusterID, members, latest.Snapshot),

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/client"
+	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
@@ -23,7 +26,9 @@ type sourceSet struct {
 	intactMembers map[slotOccupant]bool
 	// emptiedCount is the number of the other coordinators' ledgers, each of which has replaced a lost one.
 	emptiedCount int
-	clusterID    string
+	// rollbacks maps each directory to the result of ReadRollback.
+	rollbacks map[string]string
+	clusterID string
 }
 
 // slotOccupant identifies the last process that wrote a ledger. Two disks of one member differ only in Incarnation and Nonce.
@@ -33,7 +38,8 @@ type slotOccupant struct {
 }
 
 func readSources(config RestoreConfig) (*sourceSet, error) {
-	sources, directories := &sourceSet{intactMembers: map[slotOccupant]bool{}}, slices.Clone(config.SourceDirectories)
+	sources := &sourceSet{intactMembers: map[slotOccupant]bool{}, rollbacks: map[string]string{}}
+	directories := slices.Clone(config.SourceDirectories)
 	if config.LedgerSource != "" && !slices.Contains(directories, config.LedgerSource) {
 		directories = append(directories, config.LedgerSource)
 	}
@@ -55,6 +61,11 @@ func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) err
 		return fmt.Errorf("%s is no intact backup or directory of a stopped coordinator or storage node: %w", directory, err)
 	}
 	s.blobDirectories = append(s.blobDirectories, blobDirectory)
+	rollback, err := ReadRollback(directory)
+	if err != nil {
+		return err
+	}
+	s.rollbacks[directory] = rollback
 	state, err := replication.ReadDisk(ledgerDirectory)
 	if err != nil {
 		err = fmt.Errorf("%s is no intact backup or directory of a stopped coordinator: %w", directory, err)
@@ -119,16 +130,26 @@ func (s *sourceSet) hasMajority() bool {
 	return intactCount > len(occupants)/2 && s.countLostLedgers() <= len(occupants)/2
 }
 
-// findLaterStore returns a blob directory that has recorded a later revision than selected has, or the empty string. Only an
-// input with a coordinator's ledger claims to be current: a backup is known to precede the stores.
-func (s *sourceSet) findLaterStore(selected LedgerCopy) string {
+// findLaterStore returns a blob directory that has recorded a later revision than selected has, or one of another history, or the
+// empty string. Only an input with a coordinator's ledger claims to be current: a backup is known to precede the stores.
+func (s *sourceSet) findLaterStore(selected LedgerCopy, content *ledger.Ledger) string {
 	for _, directory := range s.blobDirectories {
 		revision, _ := blobstore.ReadRevision(directory) // An unreadable file proves nothing.
-		if len(s.intactMembers) > 0 && revision > selected.Snapshot.Position.Index {
+		if len(s.intactMembers) > 0 && revision > selected.Snapshot.Position.Index ||
+			content.HasDivergedFrom(client.ReadObservation(directory, s.clusterID)) {
 			return directory
 		}
 	}
 	return ""
+}
+
+// findRollback returns the proof in ledgerSource, or if that is empty, in any directory. A coordinator can have stopped before
+// it adopted the proof of another.
+func (s *sourceSet) findRollback(ledgerSource string) string {
+	if ledgerSource != "" {
+		return s.rollbacks[ledgerSource]
+	}
+	return cmp.Or(slices.Sorted(maps.Values(s.rollbacks))...)
 }
 
 func (s *sourceSet) countOmittedJobs(selected LedgerCopy) int {

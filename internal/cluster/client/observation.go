@@ -25,10 +25,10 @@ type observationFile struct {
 	api.LedgerObservation
 }
 
-// readObservation returns the zero observation, which proves nothing, unless path has a valid one of the cluster.
-func readObservation(path, clusterID string) api.LedgerObservation {
+// ReadObservation returns the zero observation, which proves nothing, unless directory has a valid one of the cluster.
+func ReadObservation(directory, clusterID string) api.LedgerObservation {
 	var stored observationFile
-	data, err := os.ReadFile(path)
+	data, err := os.ReadFile(filepath.Join(directory, observationFileName))
 	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != observationVersion || stored.ClusterID != clusterID {
 		return api.LedgerObservation{}
 	}
@@ -43,7 +43,7 @@ func (c *Client) CompareLedger(ctx context.Context, observation api.LedgerObserv
 // MonitorLedger keeps the latest observation of the ledger in directory and shows it to the leader, until ctx ends.
 func (c *Client) MonitorLedger(ctx context.Context, directory, clusterID string, logger *slog.Logger) {
 	path := filepath.Join(directory, observationFileName)
-	latest := readObservation(path, clusterID)
+	latest := ReadObservation(directory, clusterID)
 	for ctx.Err() == nil {
 		// A coordinator of an earlier release lacks the method. The node's other calls report all other failures.
 		if current, err := c.CompareLedger(ctx, latest); err == nil && current.Revision > latest.Revision {

@@ -23,6 +23,9 @@ type machine struct {
 	revokedKeys atomic.Pointer[map[string]bool]
 	release     atomic.Pointer[ledger.Release]
 
+	// leadershipID is a copy from election for each proposal.
+	leadershipID atomic.Pointer[string]
+
 	watchers jobWatchers
 	quota    ledgerQuota
 
@@ -107,6 +110,7 @@ func (m *machine) SetLeading(isLeading bool) {
 	defer m.mutex.Unlock()
 	m.state.SetLeading(isLeading)
 	m.election = api.LedgerObservation{LeadershipID: rand.Text(), Revision: m.state.Ledger.Revision}
+	m.leadershipID.Store(new(m.election.LeadershipID))
 	m.isLeading.Store(isLeading)
 }
 

@@ -329,6 +329,9 @@ func (s *Server) proposeCommand(ctx context.Context, command ledger.Command) (le
 		s.observePeerReleases(ctx)
 	}
 	command.Release = cmp.Or(command.Release, s.getRelease())
+	if id := s.machine.leadershipID.Load(); id != nil && command.HasLeadershipIDs() {
+		command.LeadershipID = *id
+	}
 	data, err := command.Encode(startedAt)
 	if err != nil {
 		return ledger.Effect{}, api.NewError(api.Invalid, "encode ledger command: %v", err)
@@ -364,5 +367,5 @@ func (s *Server) getLiveBlobs(ctx context.Context) (blobstore.LiveBlobs, error) 
 // getSnapshot follows the synchronizeLedger of checkAccess.
 func (s *Server) getSnapshot(ctx context.Context) (api.Snapshot, error) {
 	snapshot, err := s.replica.Load().CaptureSnapshot(ctx)
-	return api.Snapshot{Term: snapshot.Position.Term, Index: snapshot.Position.Index, Data: snapshot.Data}, err
+	return api.Snapshot{Term: snapshot.Position.Term, Index: snapshot.Position.Index, Data: snapshot.Data, Rollback: s.describeRollback()}, err
 }

@@ -33,6 +33,8 @@ type peerHealth struct {
 	WorkerCount int `json:"worker_count"`
 	// UnixSeconds is the coordinator's clock, or 0 from an earlier release.
 	UnixSeconds int64 `json:"unix_seconds,omitempty"`
+	// Rollback, unless empty, is the coordinator's proof of a rollback. A former leader can be the only one that has it.
+	Rollback string `json:"rollback,omitempty"`
 }
 
 // contactSet has the time of the last request on each connection. It is safe for concurrent use.
@@ -57,6 +59,7 @@ func (c *contactSet) countContacts() (count int) {
 func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
 	return peerHealth{
 		HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts(), UnixSeconds: time.Now().Unix(),
+		Rollback: s.describeRollback(),
 	}, nil
 }
 
@@ -66,7 +69,7 @@ func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int
 	return rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
 }
 
-// collectHealth returns the health of each follower by its slot. The other elements are zero.
+// collectHealth returns the health of each follower by its slot. The other elements are zero. It adopts their rollbacks.
 func (s *Server) collectHealth(ctx context.Context) []peerHealth {
 	ctx, cancel := context.WithTimeout(ctx, healthInterval)
 	defer cancel()
@@ -80,6 +83,9 @@ func (s *Server) collectHealth(ctx context.Context) []peerHealth {
 		}
 	}
 	calls.Wait()
+	for _, health := range replies {
+		s.recordRollback(health.Rollback)
+	}
 	return replies
 }
 

@@ -17,6 +17,8 @@ type Command struct {
 	Release
 	// Time is the proposer's clock. It affects only the times that are displayed.
 	Time time.Time `json:"time"`
+	// LeadershipID is the proposer's api.LedgerObservation.LeadershipID. It is empty unless Release.HasLeadershipIDs.
+	LeadershipID string `json:"leadership_id,omitempty"`
 
 	Submit  *Submit  `json:"submit,omitempty"`
 	Removal *Removal `json:"removal,omitempty"`
@@ -85,6 +87,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
 func (l *Ledger) Apply(revision uint64, command Command) Effect {
 	l.Revision = revision
+	l.recordLeadership(command.LeadershipID)
 	l.migrateState(command.Version)
 	var upgrade Effect
 	if version.CompareEngines(l.EngineVersion, command.EngineVersion) < 0 {

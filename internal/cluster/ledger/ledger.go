@@ -84,6 +84,8 @@ type state struct {
 	CauseUptimes map[string]time.Duration `json:"cause_uptimes,omitempty"`
 	// ExpiredCauses maps a finding ID to its history in the jobs past retention. It is replaced, never modified.
 	ExpiredCauses map[string]api.CauseHistory `json:"expired_causes,omitempty"`
+	// Leaderships has the latest ones that have committed a command, oldest first.
+	Leaderships []leadership `json:"leaderships,omitempty"`
 }
 
 // Ledger is safe for concurrent readers, but not for a reader concurrent with Apply.
@@ -138,6 +140,7 @@ func (l *Ledger) cloneState() state {
 	captured.Workers, captured.WorkerLosses = maps.Clone(l.Workers), slices.Clone(l.WorkerLosses)
 	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
 	captured.Declarations, captured.Batches = slices.Clone(l.Declarations), nil
+	captured.Leaderships = slices.Clone(l.Leaderships)
 	for _, b := range l.Batches {
 		captured.Batches = append(captured.Batches, b.clone())
 	}
