@@ -52,3 +52,37 @@ func TestRefusedManifestRecordsEachSeed(t *testing.T) {
 		w.runCommand(0, "wait", "--batch", batch)
 	}
 }
+
+func TestRefusalOfMoreEntriesThanAManifestNeedsARemoval(t *testing.T) {
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	w.startCluster()
+	arguments := []string{"a.star", "b.star", "c.star", "d.star", "e.star", "f.star"}
+	for _, name := range append(arguments, "passed.star") {
+		w.writeFile(name, "def run(io, rank):\n    io.mkdir('/a')\n")
+	}
+	w.runCommand(0, "submit", "--batch", "night", "passed.star")
+	w.runCommand(2, append([]string{"submit", "--batch", "night", "--seeds", "10000"}, arguments...)...)
+	w.runCommand(0, append([]string{"remove", "--batch", "night"}, arguments[:5]...)...)
+	w.requireText(w.runCommand(3, "wait", "--batch", "night").stderr, "omitted-inputs", "60000")
+	w.runCommand(0, "remove", "--batch", "night", "omitted-inputs")
+	w.runCommand(0, "wait", "--batch", "night")
+}
+
+func TestRepetitionClearsTheRefusedSeedsOfADirectoryBehindManyOthers(t *testing.T) {
+	testutil.SkipLongTest(t)
+	w := newWorkspace(t)
+	w.startCluster()
+	w.writeFile("a.star", "def run(io, rank):\n    io.mkdir('/a')\n")
+	directories := []string{"a", "b", "c", "d", "e", "last"} // With their seeds, they have over 50,000 entries.
+	for _, directory := range directories {
+		if err := os.Mkdir(filepath.Join(w.directory, directory), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		w.runCommand(0, "record", "a.star", "--output-directory", directory)
+	}
+	arguments := []string{"submit", "--detach", "--batch", "night", "--seeds", "10000"}
+	w.runCommand(2, append(arguments, "last", "--label", strings.Repeat("x", 1100))...)
+	w.runCommand(0, append(arguments, directories...)...)
+	w.runCommand(0, "wait", "--batch", "night")
+}

@@ -15,6 +15,10 @@ import (
 	"lakemoor.example/crashcut/internal/input"
 )
 
+// omittedInputsPath is the path of the entry that stands for the refused inputs without an entry. Only "crashcut remove" clears
+// it, because no input has a zero api.Entry.Settings.
+const omittedInputsPath = "omitted-inputs"
+
 // manifestBuilder collects the manifest of one submit with a batch.
 type manifestBuilder struct {
 	submit.Manifest
@@ -138,19 +142,41 @@ func isDefiniteRefusal(err error) bool {
 }
 
 // commitRejections takes the place of a manifest that cause has prevented, so that batch does not pass without it. It rejects
-// each argument, or if that is refused too, the first.
+// each argument, or if that is refused too, the first. If they exceed one manifest, omittedInputsPath precedes them.
 func (b *manifestBuilder) commitRejections(ctx context.Context, submitter *submit.Submitter, batch string, cause error) error {
-	entries := b.argumentEntries[:min(len(b.argumentEntries), api.MaximumManifestSize)]
+	entries := b.argumentEntries
 	for index := range entries {
 		entries[index].Path = entries[index].Path[:min(len(entries[index].Path), api.MaximumPathLength)]
 		entries[index].Error = fmt.Sprintf("%.200s", cause)
 	}
+	first := entries[0]
+	first.Error = fmt.Sprintf("submit it again with the %d other arguments and seeds of its command: %.200s", len(entries)-1, cause)
+	if len(entries) > api.MaximumManifestSize {
+		first = api.Entry{Path: omittedInputsPath, Error: fmt.Sprintf("a refused command had %d arguments and seeds, too many to list; "+
+			`submit them in parts, and then pass %s to "crashcut remove"`, len(entries), omittedInputsPath)}
+		entries = append([]api.Entry{first}, entries[:api.MaximumManifestSize-1]...)
+	}
 	_, err := submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries})
 	if isDefiniteRefusal(err) && len(entries) > 1 {
-		entries[0].Error = fmt.Sprintf("submit it again with the %d other arguments and seeds of its command: %.200s", len(entries)-1, cause)
-		_, err = submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: entries[:1]})
+		_, err = submitter.SubmitManifest(ctx, batch, submit.Manifest{Entries: []api.Entry{first}})
 	}
 	return err
+}
+
+// appendFormerEntries adds as many formerEntries as fit. If some do not, those with a rejected path in batch come first.
+func (b *manifestBuilder) appendFormerEntries(ctx context.Context, submitter *submit.Submitter, batch string) {
+	entries, freeCount := b.formerEntries, max(0, api.MaximumManifestSize-len(b.Entries))
+	if len(entries) > freeCount {
+		rejections, _ := submitter.ListRejections(ctx, batch) // After an error a rejection can stay, which passes no batch.
+		isRejected := map[string]bool{}
+		for _, rejection := range rejections {
+			isRejected[rejection.Path] = true
+		}
+		entries = slices.Concat(
+			slices.DeleteFunc(slices.Clone(entries), func(entry api.Entry) bool { return !isRejected[entry.Path] }),
+			slices.DeleteFunc(entries, func(entry api.Entry) bool { return isRejected[entry.Path] }))[:freeCount]
+	}
+	b.Entries = append(b.Entries, entries...)
 }
 
 func newRemoveCommand() *cobra.Command {

@@ -216,8 +216,7 @@ func (s *sourceSubmitter) commitManifest(ctx context.Context, jobs []submit.Job,
 			s.manifest.Jobs, indexes = append(s.manifest.Jobs, jobs[index]), append(indexes, index)
 		}
 	}
-	freeCount := max(0, api.MaximumManifestSize-len(s.manifest.Entries))
-	s.manifest.Entries = append(s.manifest.Entries, s.manifest.formerEntries[:min(len(s.manifest.formerEntries), freeCount)]...)
+	s.manifest.appendFormerEntries(ctx, s.Submitter, s.batch)
 	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptedCommitTimeout, cancel) })()

@@ -7,6 +7,10 @@
   first argument. Such a request may fill 125% of the ledger's limits, which no other request can.
 - **Failed attempt:** entries with the first seed only, which one submission without `--seeds` cleared (the independent test of the cluster at fb13d592). A file or
   directory now has one per seed.
-- **Limit:** in the last case, a submission of the first argument alone clears the entry; its text names the number of the others. Beyond 125%, `submit` says that the batch
+- **Failed attempt:** the first 50,000 entries only. The batch passed without the last arguments (the independent test of the cluster at dda5e7df). Any subset that submissions can
+  clear has that defect, and all entries of a mistyped `--seeds` could fill the ledger. So such a record begins with `omitted-inputs`, which only `remove` clears.
+  A manifest without room for all seeds of its directories first clears those that the batch rejects.
+- **Limit:** with one entry for the first argument, a submission of the first argument alone clears the entry; its text names the number of the others. Beyond 125%, `submit` says that the batch
   has no record. Jobs that started before the refusal remain `unlisted`.
-- **Test:** `TestBatchDoesNotPassAfterARefusedManifest`, `TestRefusedManifestRecordsEachSeed`.
+- **Test:** `TestBatchDoesNotPassAfterARefusedManifest`, `TestRefusedManifestRecordsEachSeed`,
+  `TestRefusalOfMoreEntriesThanAManifestNeedsARemoval`, `TestRepetitionClearsTheRefusedSeedsOfADirectoryBehindManyOthers`.

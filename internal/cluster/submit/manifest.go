@@ -44,6 +44,12 @@ func (s *Submitter) SubmitManifest(ctx context.Context, batch string, manifest M
 	return s.connection.SubmitRequest(ctx, request)
 }
 
+// ListRejections returns the api.JobList.Rejections of the caller's batch.
+func (s *Submitter) ListRejections(ctx context.Context, batch string) ([]api.Entry, error) {
+	list, err := s.connection.GetJobs(ctx, api.JobQuery{JobSelection: api.JobSelection{Batch: batch}, OmitFindings: true})
+	return list.Rejections, err
+}
+
 // StartUploadedJobs periodically starts the jobs in the buffer of uploaded, until ctx ends. They join batch only through
 // SubmitManifest, which also reports their errors.
 func (s *Submitter) StartUploadedJobs(ctx context.Context, batch string, uploaded <-chan api.Submission) {
