@@ -55,6 +55,8 @@ func (r *reporter) ObserveReport(index int, spec job.Spec, jobReport report.Repo
 func (r *reporter) RejectSource(index int, source input.Source, err error) {
 	if _, isSandboxError := errors.AsType[local.SandboxError](err); isSandboxError {
 		err = wrapServiceError(err)
+	} else if local.IsMemoryLimit(err) {
+		err = withExitStatus(exitIncomplete, err)
 	}
 	r.rejectInput(index, source.Name, err)
 }

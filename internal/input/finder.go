@@ -3,6 +3,7 @@ package input
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	fallbackContract = "commit"
 	describeTimeout  = time.Minute
 )
+
+var errCanceledComputation = errors.New("the context of the computation has ended")
 
 // Finder selects the builds of one command. It is safe for concurrent use.
 type Finder struct {
@@ -48,6 +51,25 @@ func (m *onceMap[V]) getValue(key any, compute func() (V, error)) (V, error) {
 	return function.(func() (V, error))()
 }
 
+// getValueWithContext is getValue for a compute that ends with ctx. Such a failure is no result for a caller with another context.
+func (m *onceMap[V]) getValueWithContext(ctx context.Context, key any, compute func() (V, error)) (V, error) {
+	for {
+		value, err := m.getValue(key, func() (V, error) {
+			value, err := compute()
+			if err != nil && ctx.Err() != nil {
+				m.functions.Delete(key)
+				return value, errCanceledComputation
+			}
+			return value, err
+		})
+		if !errors.Is(err, errCanceledComputation) {
+			return value, err
+		} else if ctx.Err() != nil {
+			return value, context.Cause(ctx)
+		}
+	}
+}
+
 // GetLocalTarget returns the build at f.Path, or else the default one.
 func (f *Finder) GetLocalTarget() (Target, error) { return f.printChoice(f.findLocalTarget()) }
 
@@ -68,7 +90,7 @@ func (f *Finder) GetExactTarget(ctx context.Context, hash digest.Hash) (Target, 
 	if local.Hash == hash || localErr != nil && f.Path != "" {
 		return f.printChoice(local, localErr)
 	}
-	fetched, err := f.fetchedTargets.getValue(hash, func() (Target, error) {
+	fetched, err := f.fetchedTargets.getValueWithContext(ctx, hash, func() (Target, error) {
 		path, err := f.FetchTarget(ctx, hash)
 		return Target{Path: path, Hash: hash, IsConfined: true, Launcher: f.Launcher, Origin: "from the cluster"}, err
 	})
@@ -120,7 +142,7 @@ func (f *Finder) findProgram(ctx context.Context, hash digest.Hash, path string)
 
 // DescribeTarget runs target once to get its declarations.
 func (f *Finder) DescribeTarget(ctx context.Context, target Target) (protocol.Declarations, error) {
-	return f.declarations.getValue(target.Hash, func() (protocol.Declarations, error) {
+	return f.declarations.getValueWithContext(ctx, target.Hash, func() (protocol.Declarations, error) {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		defer cancel()
 		client, err := protocol.StartTarget(ctx, target, target.Path)

@@ -7,6 +7,9 @@
   repeats each alone. So only a unit that needs that much by itself fails, and its job is `incomplete`. The memory of other programs does not count, so load changes no result.
 - **Failed attempt:** a repetition beside the idle processes of other jobs, which left jobs `incomplete` that fit alone (the independent test of the cluster at fb13d592).
   It now waits for the preparation of jobs and the prefetch, and ends all idle processes first.
+- **Failed attempt:** that wait, for a prefetch that the limit could not stop (the independent test of the cluster at dda5e7df). Now all that runs a target is registered with the
+  limiter. A preparation is repeated like a unit, and a description of a target that it has interrupted is not cached. The prefetch is not repeated, because the job runs what it lacks.
 - **Cost:** the polls, and the repeated units. A job that needs the last eighth, or swap, no longer completes.
 - **Limit:** a computation in the process of `check` continues until it tests its context. Control groups of version 1 are not read.
-- **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestIdleProcessesDoNotCountAgainstARepeatedUnit`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`.
+- **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestIdleProcessesDoNotCountAgainstARepeatedUnit`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`,
+  `TestMemoryLimitEndsThePrefetchWhileNoUnitRuns`, `TestCanceledComputationIsRepeatedForTheNextCaller`.

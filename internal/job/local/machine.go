@@ -112,12 +112,12 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	runner := m.runner
 	runner.Processes = process.NewPool(runner.ScratchRoot, runner.Sandbox, parallelism)
 	defer runner.Processes.Close()
-	table := &prefetchTable{Table: runner.Table, runner: runner}
+	limiter := &memoryLimiter{limitBytes: getMemoryLimit(os.DirFS("/"))}
+	table := &prefetchTable{Table: runner.Table, runner: runner, limiter: limiter}
 	defer table.waitForPrefetch()
 	prefetchContext, cancelPrefetch := context.WithCancel(ctx)
 	defer cancelPrefetch()
 	runner.Table = table
-	limiter := &memoryLimiter{limitBytes: getMemoryLimit(os.DirFS("/"))}
 	limiter.measureMemory = func() int64 { return sandbox.MeasureProcessTree(os.Getpid()) }
 	limiter.releaseMemory = func() {
 		table.waitForPrefetch()
@@ -135,15 +135,20 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 	jobs := deduplicator{pool: pool, candidates: map[candidateKey][]candidate{}}
 	defer jobs.waiters.Wait()
 	input.ProcessSources(sources, parallelism, func(index int, source input.Source) {
-		limiter.admission.RLock()
-		prepared, err := preparer.Prepare(ctx, source)
-		if err == nil {
-			prepared.Spec.Trace, err = m.addFiles(prepared)
-		}
-		if err == nil && len(sources) < parallelism {
-			table.startPrefetch(prefetchContext, prepared.Spec)
-		}
-		limiter.admission.RUnlock()
+		var prepared input.Job
+		err := limiter.runWithRepetition(ctx, func(ctx context.Context) (err error) {
+			prepared, err = preparer.Prepare(ctx, source)
+			if cause := context.Cause(ctx); IsMemoryLimit(cause) { // Prepare tolerates a target that does not describe itself.
+				return input.NameFile(source.Path, cause)
+			}
+			if err == nil {
+				prepared.Spec.Trace, err = m.addFiles(prepared)
+			}
+			if err == nil && len(sources) < parallelism {
+				table.startPrefetch(prefetchContext, prepared.Spec)
+			}
+			return err
+		})
 		if err != nil {
 			observer.RejectSource(index, source, err)
 			return

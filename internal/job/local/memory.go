@@ -21,6 +21,9 @@ const memoryPollInterval = 250 * time.Millisecond
 
 var errMemoryLimit = errors.New("memory limit")
 
+// IsMemoryLimit reports whether the memory limit of a Machine has caused err.
+func IsMemoryLimit(err error) bool { return errors.Is(err, errMemoryLimit) }
+
 // getMemoryLimit returns seven eighths of the memory of the machine or of the control group. root is the directory "/".
 func getMemoryLimit(root fs.FS) int64 {
 	var machine unix.Sysinfo_t
@@ -48,7 +51,7 @@ type memoryLimiter struct {
 	releaseMemory func()
 	// admission is held exclusively for a repetition, and shared for any other unit or the preparation of a job.
 	admission sync.RWMutex
-	// cancellations has the *context.CancelCauseFunc of each running unit as a key.
+	// cancellations has the *context.CancelCauseFunc of each running unit, preparation and prefetch as a key.
 	cancellations sync.Map
 }
 
@@ -80,25 +83,38 @@ func (l *memoryLimiter) enforceLimit() {
 	}
 }
 
+// runOnce calls run with a context that ends when the memory exceeds the limit, and returns the error of run.
+func (l *memoryLimiter) runOnce(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	l.cancellations.Store(&cancel, true)
+	defer l.cancellations.Delete(&cancel)
+	return run(ctx)
+}
+
+// runWithRepetition is runOnce, and repeats run alone if the limit has ended it. run must return the cause of its context's end.
+func (l *memoryLimiter) runWithRepetition(ctx context.Context, run func(context.Context) error) error {
+	l.admission.RLock()
+	err := l.runOnce(ctx, run)
+	l.admission.RUnlock()
+	if !IsMemoryLimit(err) {
+		return err
+	}
+	l.admission.Lock()
+	defer l.admission.Unlock()
+	if l.releaseMemory != nil {
+		l.releaseMemory()
+	}
+	return l.runOnce(ctx, run)
+}
+
 // wrapExecutor requires that execute returns the cause of its context's end.
 func (l *memoryLimiter) wrapExecutor(execute ExecuteFunc) ExecuteFunc {
-	return func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
-		executeLocked := func(lock sync.Locker, prepare func()) (job.Result, error) {
-			lock.Lock()
-			defer lock.Unlock()
-			if prepare != nil {
-				prepare()
-			}
-			unitContext, cancel := context.WithCancelCause(ctx)
-			defer cancel(nil)
-			l.cancellations.Store(&cancel, true)
-			defer l.cancellations.Delete(&cancel)
-			return execute(unitContext, spec, unit)
-		}
-		result, err := executeLocked(l.admission.RLocker(), nil)
-		if errors.Is(err, errMemoryLimit) {
-			return executeLocked(&l.admission, l.releaseMemory)
-		}
+	return func(ctx context.Context, spec job.Spec, unit job.Unit) (result job.Result, _ error) {
+		err := l.runWithRepetition(ctx, func(ctx context.Context) (err error) {
+			result, err = execute(ctx, spec, unit)
+			return err
+		})
 		return result, err
 	}
 }

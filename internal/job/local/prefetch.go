@@ -15,7 +15,9 @@ type prefetchTable struct {
 	job.Table
 	// runner has the inner Table.
 	runner execution.Runner
-	once   sync.Once
+	// limiter stops the scenarios without a repetition, because units with a shared admission wait for them.
+	limiter *memoryLimiter
+	once    sync.Once
 	// fillLock is held for writing while the scenarios run.
 	fillLock sync.RWMutex
 }
@@ -30,7 +32,10 @@ func (t *prefetchTable) startPrefetch(ctx context.Context, spec job.Spec) {
 		go func() {
 			defer t.fillLock.Unlock()
 			t.runner.Executor = analysis.PassSharedScenarios
-			_, _ = t.runner.Execute(ctx, spec, job.Unit{})
+			_ = t.limiter.runOnce(ctx, func(ctx context.Context) error {
+				_, err := t.runner.Execute(ctx, spec, job.Unit{})
+				return err
+			})
 		}()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/sharedtable"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
@@ -42,7 +43,7 @@ func TestJobRunsNoScenarioThatThePrefetchHasPassed(t *testing.T) {
 		Target: testutil.RequireValue(blobs.AddFile(filepath.Join(directory, "stripefs")))(t),
 	}
 	runner := execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: t.TempDir(), Table: counted}
-	table := &prefetchTable{Table: counted, runner: runner}
+	table := &prefetchTable{Table: counted, runner: runner, limiter: &memoryLimiter{}}
 	runner.Table = table
 	table.startPrefetch(t.Context(), spec)
 	table.waitForPrefetch()
@@ -54,5 +55,27 @@ func TestJobRunsNoScenarioThatThePrefetchHasPassed(t *testing.T) {
 	})
 	if count := counted.storeCount.Load(); err != nil || message != "" || prefetchedCount != 1 || count != 1 {
 		t.Errorf("the stores are %d before the job and %d after it, with the errors %q and %v; expected 1 and 1", prefetchedCount, count, message, err)
+	}
+}
+
+// blockingBlobs calls block in place of a read of a blob.
+type blockingBlobs struct {
+	execution.Blobs
+	block func(context.Context)
+}
+
+func (b blockingBlobs) Acquire(ctx context.Context, _ digest.Hash) (string, func(), error) {
+	b.block(ctx)
+	return "", nil, os.ErrNotExist
+}
+
+func TestMemoryLimitEndsThePrefetchWhileNoUnitRuns(t *testing.T) {
+	limiter := &memoryLimiter{limitBytes: 100, measureMemory: func() int64 { return 101 }}
+	var cause error
+	blobs := blockingBlobs{block: func(ctx context.Context) { limiter.enforceLimit(); cause = context.Cause(ctx) }}
+	table := &prefetchTable{runner: execution.Runner{Blobs: blobs, ScratchRoot: t.TempDir()}, limiter: limiter}
+	table.startPrefetch(t.Context(), job.Spec{IsScript: true, Trace: digest.Hash{1}, Target: digest.Hash{2}})
+	if table.waitForPrefetch(); !IsMemoryLimit(cause) {
+		t.Errorf("the context of the prefetch has the cause %v, expected the memory limit", cause)
 	}
 }
