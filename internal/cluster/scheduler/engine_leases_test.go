@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 // measureJobBesideLongUnits returns the duration of a short job of engine 7, while long units hold all slots of both engines.
@@ -38,8 +36,7 @@ func TestSlotsOfEachEngineAreSharedSeparately(t *testing.T) {
 	for _, isInteractive := range []bool{false, true} {
 		for laterCount := 1; laterCount <= 4; laterCount++ {
 			actual, expected := measureJobBesideLongUnits(t, laterCount, 8, isInteractive), measureJobBesideLongUnits(t, laterCount, 0, isInteractive)
-			classesTakeTurns := isInteractive && laterCount == 1
-			if actual != expected || !classesTakeTurns && actual > shareTimeout+chainLength*simulationStep {
+			if actual != expected || actual > shareTimeout+chainLength*simulationStep {
 				t.Errorf("%d later workers, interactive %t: the new job takes %s, and %s without the earlier workers",
 					laterCount, isInteractive, actual, expected)
 			}
@@ -48,11 +45,33 @@ func TestSlotsOfEachEngineAreSharedSeparately(t *testing.T) {
 }
 
 func TestInteractiveJobKeepsTheOnlySlotBetweenItsUnits(t *testing.T) {
-	var violation error
 	if duration := measureJobBesideLongUnits(t, 1, 0, true); duration > shareTimeout+chainLength*simulationStep {
-		violation = fmt.Errorf("%d units of %s take %s", chainLength, simulationStep, duration)
+		t.Errorf("%d units of %s take %s", chainLength, simulationStep, duration)
 	}
-	testutil.ExpectKnownBug(t, "each unit of an interactive job waits for a doubled turn on the only slot", violation)
+}
+
+func TestClassesShareTheTimeOfOneSlot(t *testing.T) {
+	const duration, shortJobCount = 2 * time.Minute, 200
+	for _, longClass := range []string{batchClass, interactiveClass} {
+		for _, longDuration := range []time.Duration{3 * time.Second, 10 * time.Second, time.Hour} {
+			s := newSlotSimulation(t, 1)
+			for _, class := range []string{batchClass, interactiveClass} {
+				if s.isInteractive = class == interactiveClass; class == longClass {
+					s.submitJobs("bob", "long", 3, longDuration)
+				} else {
+					s.submitJobs("ada", "short", shortJobCount, simulationStep)
+				}
+			}
+			var longTime time.Duration
+			for range duration / simulationStep {
+				s.runFor(simulationStep)
+				longTime += time.Duration(s.Scheduler.root.childrenByKey[longClass].leaseCount) * simulationStep
+			}
+			if longTime < duration/3 || longTime > duration*2/3 {
+				t.Errorf("the %s class has the slot for %s of %s with units of %s, expected about half", longClass, longTime, duration, longDuration)
+			}
+		}
+	}
 }
 
 func TestLeasesOfAnotherEngineDoNotCountTowardAShare(t *testing.T) {

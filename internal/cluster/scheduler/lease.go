@@ -39,6 +39,7 @@ func (s *Scheduler) removeLease(l *lease) {
 		l.unit.job.addLeases(0, -1)
 		duration = max(duration, preemptionAge) // A short turn says little about the unit.
 	}
+	s.endClassTurn(developer.parent, l)
 	s.updateIdleness(l.worker)
 	developer.unitDuration = max(duration, developer.unitDuration*3/4)
 	if l.isExpedited {

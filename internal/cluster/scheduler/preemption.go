@@ -164,7 +164,8 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
 		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
-			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>l.unit.preemptionCount < turn
+			doublingCount := max(l.unit.preemptionCount, parent.findChild(l).turnDoublingCount)
+			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>doublingCount < turn
 			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
 				isEligible(l.worker) {
 				best = l
@@ -207,7 +208,12 @@ func (s *Scheduler) preemptLease(l *lease, owner *share) {
 	l.isPreempted = true
 	l.unit.job.addLeases(0, +1)
 	l.worker.awaitsCommitsUntil = s.now + maximumDemotion
-	if usage := owner.getUsage(l.worker.engine); usage.leaseCount == usage.preemptedCount && owner != &s.root && owner.parent != &s.root {
+	if usage := owner.getUsage(l.worker.engine); usage.leaseCount != usage.preemptedCount || owner == &s.root {
+		return
+	}
+	if owner.parent == &s.root {
+		owner.turnDoublingCount = max(owner.turnDoublingCount, l.unit.preemptionCount)
+	} else {
 		owner.demotion = min(max(2*owner.demotion, minimumDemotion), maximumDemotion)
 		owner.demotedUntil = s.now + owner.demotion
 	}

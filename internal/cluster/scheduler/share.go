@@ -43,6 +43,8 @@ type share struct {
 	satisfiedAt time.Duration
 	// Until demotedUntil the share loses ties. demotion is that period's length.
 	demotion, demotedUntil time.Duration
+	// turnDoublingCount is the least number of doublings of a class's turn; see class_turns.go.
+	turnDoublingCount int
 	// unitDuration is the duration of a developer's longest recent lease.
 	unitDuration time.Duration
 }
@@ -56,6 +58,9 @@ func (s *share) acquireChild(key string, now time.Duration) *share {
 			s.childrenByKey = map[string]*share{}
 		}
 		s.children, s.childrenByKey[key] = append(s.children, child), child
+		if s.parent != nil && s.parent.parent == nil {
+			s.resetClassTurns()
+		}
 	}
 	child.jobCount++
 	return child
