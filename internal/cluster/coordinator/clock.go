@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/replication"
 )
 
 // The leader's clock decides which credentials have expired, so a leader hands over if a majority contradicts its clock.
@@ -17,6 +19,15 @@ const (
 // selectMajorityClocks returns replies with only the followers whose clocks agree with a majority of the coordinators.
 // It returns nil if the leader's clock, ownSeconds, agrees with a majority.
 func selectMajorityClocks(replies []peerHealth, ownSeconds int64) []peerHealth {
+	selected, isOwnInMajority := compareClocks(replies, ownSeconds)
+	if isOwnInMajority {
+		return nil
+	}
+	return selected
+}
+
+// compareClocks returns replies with only the followers whose clocks agree with a majority, and whether ownSeconds does.
+func compareClocks(replies []peerHealth, ownSeconds int64) (selected []peerHealth, isOwnInMajority bool) {
 	clocks := []int64{ownSeconds}
 	for _, health := range replies {
 		if health.UnixSeconds != 0 {
@@ -32,16 +43,26 @@ func selectMajorityClocks(replies []peerHealth, ownSeconds int64) []peerHealth {
 		}
 		return agreementCount > len(replies)/2
 	}
-	if hasMajority(ownSeconds) {
-		return nil
-	}
-	selected := make([]peerHealth, len(replies))
+	selected = make([]peerHealth, len(replies))
 	for slot, health := range replies {
 		if hasMajority(health.UnixSeconds) {
 			selected[slot] = health
 		}
 	}
-	return selected
+	return selected, hasMajority(ownSeconds)
+}
+
+// rankSuccessorsWithClocks is rankSuccessors, but prefers the slot of a follower whose clock agrees with a majority if two thirds as
+// many workers reach it. observeWorkerCounts tolerates that ratio for a leader.
+func rankSuccessorsWithClocks(
+	members []replication.MemberStatus, replies []peerHealth, requiredIndex uint64, ownSeconds int64,
+) (bestSlot, highestWorkerCount int) {
+	bestSlot, highestWorkerCount = rankSuccessors(members, replies, requiredIndex)
+	selected, _ := compareClocks(replies, ownSeconds)
+	if slot, workerCount := rankSuccessors(members, selected, requiredIndex); slot >= 0 && highestWorkerCount <= workerCount*3/2 {
+		bestSlot = slot
+	}
+	return bestSlot, highestWorkerCount
 }
 
 // transferIfClockDiffers takes a new result of collectHealth. Only checkLeaderHealth calls it.

@@ -33,3 +33,22 @@ func TestLeaderWhoseClockAMajorityContradictsHasASuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherTransfersPreferTheClockOfTheMajority(t *testing.T) {
+	const now, day = 1_800_000_000, 86_400
+	for name, test := range map[string]struct {
+		first, second peerHealth
+		expectedSlot  int
+	}{
+		"no worker":            {peerHealth{HasFreeSpace: true, UnixSeconds: now + day}, peerHealth{HasFreeSpace: true, UnixSeconds: now}, 2},
+		"similar worker count": {peerHealth{true, 10, now + day, ""}, peerHealth{true, 9, now, ""}, 2},
+		"few workers":          {peerHealth{true, 10, now + day, ""}, peerHealth{true, 2, now, ""}, 1},
+		"full disk":            {peerHealth{true, 10, now + day, ""}, peerHealth{false, 10, now, ""}, 1},
+		"no majority":          {peerHealth{true, 10, now + day, ""}, peerHealth{true, 9, now - day, ""}, 1},
+	} {
+		replies := []peerHealth{{}, test.first, test.second}
+		if slot, _ := rankSuccessorsWithClocks(make([]replication.MemberStatus, 3), replies, 0, now); slot != test.expectedSlot {
+			t.Errorf("%s: the successor is slot %d, expected %d", name, slot, test.expectedSlot)
+		}
+	}
+}

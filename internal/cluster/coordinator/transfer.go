@@ -63,10 +63,10 @@ func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
 	}, nil
 }
 
-// selectSuccessor asks the followers for their health, and returns the result of rankSuccessors.
+// selectSuccessor asks the followers for their health, and returns the result of rankSuccessorsWithClocks.
 func (s *Server) selectSuccessor(ctx context.Context) (bestSlot, workerCount int) {
 	replies := s.collectHealth(ctx)
-	return rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+	return rankSuccessorsWithClocks(s.getStatus().Members, replies, s.checkedIndex.Load(), time.Now().Unix())
 }
 
 // collectHealth returns the health of each follower by its slot. The other elements are zero. It adopts their rollbacks.
@@ -127,7 +127,7 @@ func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
 		return
 	}
 	replies := s.collectHealth(ctx)
-	slot, followerCount := rankSuccessors(s.getStatus().Members, replies, s.checkedIndex.Load())
+	slot, followerCount := rankSuccessorsWithClocks(s.getStatus().Members, replies, s.checkedIndex.Load(), time.Now().Unix())
 	if s.observeWorkerCounts(ownCount, queryCount, followerCount) {
 		s.transferLeadership(ctx, slot, fmt.Sprintf("%d workers reach the leader, and %d ask a follower for it", ownCount, followerCount))
 	} else {
