@@ -224,6 +224,25 @@ func TestRestartedMemberWaitsWhileAnotherIsDead(t *testing.T) {
 	}
 }
 
+// This is the condition of docs/cluster.md, and journal/bugs/cluster-five-coordinators-wait.md shows that it is necessary.
+func TestMemberWaitsOnlyIfUnreachableAndStartingMembersAreAMajority(t *testing.T) {
+	for _, memberCount := range []int{3, 5} {
+		for unreachableCount := range memberCount {
+			for startingCount := 1; startingCount+unreachableCount <= memberCount; startingCount++ {
+				node := newTestNode(t, State{Members: make([]Member, memberCount), Origin: Established})
+				for slot := 1; slot < memberCount-unreachableCount; slot++ {
+					exchangeMessage(t, node, Envelope{From: slot, Term: 5, IsCurrent: slot >= startingCount}, nil)
+				}
+				expected := unreachableCount > 0 && unreachableCount+startingCount > memberCount/2
+				if isWaiting := node.raft == nil; isWaiting != expected {
+					t.Errorf("with %d unreachable and %d starting members of %d, isWaiting is %t, expected %t",
+						unreachableCount, startingCount, memberCount, isWaiting, expected)
+				}
+			}
+		}
+	}
+}
+
 type slowStorage struct{ nullMachine }
 
 func (slowStorage) GetSaveDuration() time.Duration { return 2 * time.Second }
