@@ -10,6 +10,8 @@
 - **Failed attempt:** that wait, for a prefetch that the limit could not stop (the independent test of the cluster at dda5e7df). Now all that runs a target is registered with the
   limiter. A preparation is repeated like a unit, and a description of a target that it has interrupted is not cached. The prefetch is not repeated, because the job runs what it lacks.
 - **Cost:** the polls, and the repeated units. A job that needs the last eighth, or swap, no longer completes.
-- **Limit:** a computation in the process of `check` continues until it tests its context. Control groups of version 1 are not read.
+- **Counts** run in the process of `check`, and tested no context. They now unwind at the next test of their budget, and the unit has no result. An exhausted budget
+  would instead have changed the division of the count. That costs one atomic load per test.
+- **Limit:** other steps in the process of `check`, such as the decoding of a trace or the first slice of a total, continue until their end. Control groups of version 1 are not read.
 - **Test:** `TestOnlyAUnitThatExceedsTheMemoryAloneFails`, `TestIdleProcessesDoNotCountAgainstARepeatedUnit`, `TestMemoryLimitFollowsTheSmallestControlGroup`, `TestMemoryOfDescendantsCounts`,
-  `TestMemoryLimitEndsThePrefetchWhileNoUnitRuns`, `TestCanceledComputationIsRepeatedForTheNextCaller`.
+  `TestMemoryLimitEndsThePrefetchWhileNoUnitRuns`, `TestCanceledComputationIsRepeatedForTheNextCaller`, `TestCountEndsWithItsContext`, `TestEachMethodEndsWithItsContext`.

@@ -90,7 +90,7 @@ const countWorkLimit = 30_000_000
 func (e *exploration) compareCounts(t *testing.T) {
 	t.Helper()
 	countOthers := func(class guard.Guard) *big.Int {
-		space := statespace.NewSpaceWithin(e.graph, e.table, []guard.Guard{class}, statespace.Rewriting{RewriteWork: countWorkLimit})
+		space := statespace.NewSpaceWithin(e.graph, e.table, []guard.Guard{class}, statespace.Rewriting{RewriteWork: countWorkLimit}, nil)
 		return space.Count(statespace.Selection{TermCount: space.GetTermCount(1)}, &statespace.WorkBudget{Limit: countWorkLimit})
 	}
 	total := statespace.CountStates(e.graph)

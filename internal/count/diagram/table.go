@@ -69,6 +69,8 @@ const (
 type Table struct {
 	// Work is the logical work so far. While it exceeds Limit, the results of operations are meaningless.
 	Work, Limit int64
+	// OnStep, unless nil, is called before each test of Limit. It may panic, which leaves the table unusable.
+	OnStep func()
 
 	nodes        []nodeEntry
 	edges        []Edge
@@ -90,7 +92,12 @@ func NewTable() *Table {
 }
 
 // IsExhausted reports whether Work exceeds Limit.
-func (t *Table) IsExhausted() bool { return t.Work > t.Limit }
+func (t *Table) IsExhausted() bool {
+	if t.OnStep != nil {
+		t.OnStep()
+	}
+	return t.Work > t.Limit
+}
 
 // GetVariable returns the variable that node tests. That of Terminal is greater than all others.
 func (t *Table) GetVariable(node Node) Variable { return t.nodes[node].variable }

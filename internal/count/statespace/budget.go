@@ -7,9 +7,14 @@ type WorkBudget struct {
 	Limit           int64
 	Work            int64
 	SubproblemCount int64
+	// Interrupt is nil unless the count runs within RunInterruptibly.
+	Interrupt *Interrupt
 }
 
-func (b *WorkBudget) isExhausted() bool { return b.Limit > 0 && b.Work > b.Limit }
+func (b *WorkBudget) isExhausted() bool {
+	b.Interrupt.abortIfSet()
+	return b.Limit > 0 && b.Work > b.Limit
+}
 
 // getShare returns one of shareCount equal parts of the remaining work, or all of it if shareCount is 0.
 func (b *WorkBudget) getShare(shareCount int) int64 {

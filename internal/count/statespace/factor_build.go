@@ -108,6 +108,7 @@ const stepShareCount = 16
 func (g *factorGraph) runWithinBudget(budget *WorkBudget, workLimit int64, run func()) bool {
 	start := g.table.Work
 	g.table.Limit = start + min(workLimit, budget.getShare(1))
+	g.table.OnStep = budget.Interrupt.abortIfSet
 	run()
 	isWithin := !g.table.IsExhausted()
 	budget.Work, g.table.Limit = budget.Work+g.table.Work-start, math.MaxInt64

@@ -31,7 +31,7 @@ type Space struct {
 // form, "event is in" means that every persist node below the event is in, and "event is out" that every
 // persist node above it is out.
 func NewSpace(graph Graph, formulas Formulas, guards []guard.Guard) *Space {
-	return NewSpaceWithin(graph, formulas, guards, Rewriting{})
+	return NewSpaceWithin(graph, formulas, guards, Rewriting{}, nil)
 }
 
 // Rewriting limits the simplification of formulas. The terms depend on it, and the counts of whole guards do not.
@@ -42,9 +42,9 @@ type Rewriting struct {
 	SkipsFailedShapes bool `json:"skips_failed_shapes,omitempty"`
 }
 
-// NewSpaceWithin is NewSpace with limits on rewriting.
-func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewriting Rewriting) *Space {
-	budget := &WorkBudget{Limit: rewriting.RewriteWork}
+// NewSpaceWithin is NewSpace with limits on rewriting. interrupt may be nil.
+func NewSpaceWithin(graph Graph, formulas Formulas, guards []guard.Guard, rewriting Rewriting, interrupt *Interrupt) *Space {
+	budget := &WorkBudget{Limit: rewriting.RewriteWork, Interrupt: interrupt}
 	table := newFormulaTable(graph, formulas, budget)
 	if rewriting.SkipsFailedShapes {
 		table.failureCounts = map[groupShape]int{}

@@ -37,7 +37,7 @@ func forEachCase(t *testing.T, caseCount, stateLimit int, check func(t *testing.
 		if c.states == nil {
 			continue
 		}
-		c.space = NewSpaceWithin(graph, graph, c.guards, Rewriting{int64(seed % 7 / 6 * seed * 4), seed%2 == 0})
+		c.space = NewSpaceWithin(graph, graph, c.guards, Rewriting{int64(seed % 7 / 6 * seed * 4), seed%2 == 0}, nil)
 		if seed%3 == 0 {
 			c.space.limits.maxDenseSize, c.space.limits.maxSampleSize = random.IntN(groupCount), 1+groupCount/2
 		}

@@ -24,7 +24,7 @@ func TestQuorumOfIndependentNodesHasBinomialCount(t *testing.T) {
 		expected.Add(expected, new(big.Int).Binomial(nodeCount, count))
 	}
 	for _, rewriteWork := range []int64{0, 1} {
-		space := NewSpaceWithin(g, g, atLeast[quorum:quorum+1], Rewriting{RewriteWork: rewriteWork})
+		space := NewSpaceWithin(g, g, atLeast[quorum:quorum+1], Rewriting{RewriteWork: rewriteWork}, nil)
 		actual := space.Count(Selection{TermCount: space.GetTermCount(1)}, &WorkBudget{Limit: 2_000_000_000})
 		if actual == nil || actual.Cmp(expected) != 0 {
 			t.Errorf("rewriteWork %d: %v states lack a quorum, expected %v", rewriteWork, actual, expected)

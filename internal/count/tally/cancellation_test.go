@@ -3,10 +3,11 @@ package tally
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestUnitDoesNotStartAfterTheTimeout(t *testing.T) {
@@ -23,13 +24,24 @@ func TestCountEndsWithItsContext(t *testing.T) {
 	graph, _ := readLargeVector(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	result, err := StartCounting(ctx, graph, Classes{}, job.Spec{}, newEnvironment(t))
-	var violation error
-	if !errors.Is(err, context.Canceled) {
-		if requireNoError(t, err); result.Summary.States.Total.IsZero() {
-			t.Fatalf("the result is %+v, expected a total or an error", result)
-		}
-		violation = errors.New("the count has finished, expected the error of its context")
+	if _, err := StartCounting(ctx, graph, Classes{}, job.Spec{}, newEnvironment(t)); !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
-	testutil.ExpectKnownBug(t, "the memory limit of check cannot interrupt a count", violation)
+}
+
+func TestEachMethodEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	graph, _ := readLargeVector(t)
+	space, cause := statespace.NewSpace(graph, nil, nil), errors.New("memory limit")
+	for _, method := range attemptMethods {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		err := statespace.RunInterruptibly(ctx, func(interrupt *statespace.Interrupt) error {
+			for cancel(cause); ; runtime.Gosched() { // The interrupt follows the context on another goroutine.
+				space.CountByMethod(statespace.Selection{}, method, &statespace.WorkBudget{Limit: workPerBudgetUnit, Interrupt: interrupt})
+			}
+		})
+		if !errors.Is(err, cause) {
+			t.Errorf("the error of method %d is %v, expected %v", method, err, cause)
+		}
+	}
 }

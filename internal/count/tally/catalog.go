@@ -56,7 +56,7 @@ func NewCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, 
 }
 
 func buildCatalog(ctx context.Context, graph *persistence.Graph, classes Classes, budget int64, p policy) (*Catalog, error) {
-	t, err := newTallier(graph, classes)
+	t, err := newTallier(graph, classes, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func TestSampledAndRemainingTasksCompleteTheCount(t *testing.T) {
 		}
 	})
 	graphtest.RunOnVectors(t, 1500, func(t *testing.T, index int, graph *persistence.Graph, pairs []persistence.Set) {
-		counter, err := newTallier(graph, newFixture(index, graph, 3, pairs).classes)
+		counter, err := newTallier(graph, newFixture(index, graph, 3, pairs).classes, nil)
 		requireNoError(t, err)
 		termCount := counter.getTermCount()
 		if termCount == 0 {

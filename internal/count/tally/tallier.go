@@ -20,7 +20,7 @@ type tallier struct {
 	witnesses []persistence.Set
 }
 
-func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
+func newTallier(graph *persistence.Graph, classes Classes, interrupt *statespace.Interrupt) (*tallier, error) {
 	if len(classes.Guards.Roots) != len(classes.Categories) {
 		return nil, inputError{fmt.Errorf("the classes have %d guards but %d categories", len(classes.Guards.Roots), len(classes.Categories))}
 	}
@@ -29,7 +29,7 @@ func newTallier(graph *persistence.Graph, classes Classes) (*tallier, error) {
 	if err != nil {
 		return nil, inputError{err}
 	}
-	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.Rewriting)}
+	t := &tallier{table: table, guards: guards, space: statespace.NewSpaceWithin(graph, table, guards, classes.Rewriting, interrupt)}
 	t.HasCostlyGuards = !t.space.IsFullyRewritten
 	for index, category := range classes.Categories {
 		t.Categories = append(t.Categories, Category{FindingID: category.FindingID, Reason: category.Reason, Source: category.Source})

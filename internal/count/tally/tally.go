@@ -15,7 +15,7 @@ import (
 // stores classes as the artifact ClassesArtifact.
 func StartCounting(ctx context.Context, graph *persistence.Graph, classes Classes, spec job.Spec, environment job.Environment) (job.Result, error) {
 	u := &unitRun{blobs: environmentBlobs{ctx, environment}, policy: defaultPolicy}
-	return u.finishRun(u.runRoot(graph, classes, getBudget(spec.Options, classes)))
+	return u.finishRun(u.runInterruptibly(ctx, func() error { return u.runRoot(graph, classes, getBudget(spec.Options, classes)) }))
 }
 
 func (u *unitRun) runRoot(graph *persistence.Graph, classes Classes, budget int64) error {
@@ -52,7 +52,7 @@ func (u *unitRun) countInline(graph *persistence.Graph, classes Classes, budget 
 		return false, nil
 	}
 	classes.RewriteWork = u.policy.inlineWork
-	t, err := newTallier(graph, classes)
+	t, err := newTallier(graph, classes, u.workBudget.Interrupt)
 	if err != nil || !t.space.IsFullyRewritten {
 		return false, err
 	}
@@ -71,7 +71,6 @@ func (u *unitRun) countInline(graph *persistence.Graph, classes Classes, budget 
 func NewHandler() job.Handler { return unitKind.NewHandler(executeUnit) }
 
 func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, p payload) (job.Result, error) {
-	// The work of a unit is bounded, but a count task calls nothing else that observes ctx.
 	if err := context.Cause(ctx); err != nil {
 		return job.Result{}, err
 	}
@@ -93,7 +92,7 @@ func executeUnit(ctx context.Context, spec job.Spec, unit job.Unit, environment 
 		if err != nil {
 			return nil, err
 		}
-		return newTallier(graph, classes)
+		return newTallier(graph, classes, u.workBudget.Interrupt)
 	}
-	return u.finishRun(u.runUnit(p, unit.Blobs))
+	return u.finishRun(u.runInterruptibly(ctx, func() error { return u.runUnit(p, unit.Blobs) }))
 }

@@ -130,7 +130,7 @@ func (f *fixture) runUnits(t *testing.T, seed uint64, p policy, budget int64) (r
 		u := &unitRun{blobs: namedBlobs{blobs, unit.Blobs}, policy: p}
 		u.loadGraph = func() (*persistence.Graph, error) { return f.graph, nil }
 		u.loadTallier = func(digest.Hash) (*tallier, error) {
-			return newTallier(f.graph, f.classes)
+			return newTallier(f.graph, f.classes, nil)
 		}
 		result, err := u.finishRun(u.decodeAndRun(unit))
 		for _, hash := range result.ListBlobs() {

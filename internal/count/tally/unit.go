@@ -67,6 +67,14 @@ type unitRun struct {
 	parts []part
 }
 
+// runInterruptibly ends the counts of run when ctx ends.
+func (u *unitRun) runInterruptibly(ctx context.Context, run func() error) error {
+	return statespace.RunInterruptibly(ctx, func(interrupt *statespace.Interrupt) error {
+		u.workBudget.Interrupt = interrupt
+		return run()
+	})
+}
+
 func (u *unitRun) decodeAndRun(unit job.Unit) error {
 	p, err := unitKind.DecodeArguments(unit)
 	if err != nil {
