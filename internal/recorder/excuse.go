@@ -104,6 +104,9 @@ func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout
 
 // isOnlyCause reports whether the error of rank needs nothing but candidate.
 func (e steppedExecution) isOnlyCause(rank *tracedRank, candidate *timeout, result schedule.Result, runProbe probeFunction) (bool, error) {
+	if isAtLimit, err := rank.hasReachedLimit(candidate, runProbe); err != nil || !isAtLimit {
+		return false, err
+	}
 	if isWorkLoop, err := rank.isWorkLoop(candidate, runProbe); err != nil || isWorkLoop {
 		return false, err
 	}

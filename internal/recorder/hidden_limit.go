@@ -59,18 +59,57 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 	}
 	// A recursion that gets further in its last attempt has the error at a greater depth.
 	if describeFrames(repeated.getErrorSite()) != describeFrames(rank.getErrorSite()) ||
-		countMatches(repeated.observations, hasKey) != countMatches(rank.observations, hasKey) {
+		repeated.countCalls(rank.observations[first], 0) != rank.countCalls(rank.observations[first], 0) {
 		return nil
 	}
 	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
 		end := len(rank.observations) - (len(repeated.observations) - cause.end)
 		if end > last && slices.ContainsFunc(cause.awaited, func(index int) bool { return hasKey(repeated.observations[index]) }) {
 			added := timeout{start: min(cause.start, first), lastStart: last, end: end, isInferred: true, isIdle: cause.isIdle, isRepetition: cause.isRepetition}
+			if cause.loop != nil {
+				added.loop = rank.findLoop(cause.loop)
+			}
 			rank.timeouts = append(rank.timeouts, rank.copyAttempts(added, last, repeated, cause))
 			break
 		}
 	}
 	return nil
+}
+
+// hasReachedLimit is false for a repeated round of a recursion that has then ended by a result. If further rounds follow candidate,
+// a probe in which the results stay the same must have the error of t, and must not reach a greater depth.
+func (t *tracedRank) hasReachedLimit(candidate *timeout, runProbe probeFunction) (bool, error) {
+	if candidate.recursionDepth == 0 {
+		return true, nil
+	}
+	lastAttempt := t.observations[candidate.end-1]
+	depth := t.findGreatestDepth(lastAttempt.steps[0])
+	if depth <= lastAttempt.recursion.depth {
+		return true, nil
+	}
+	probed, err := runProbe(lastAttempt.steps[0], newPreferenceRestriction(t.index))
+	if err != nil {
+		return false, err
+	}
+	repeated := probed.ranks[t.index]
+	return describeFrames(repeated.getErrorSite()) == describeFrames(t.getErrorSite()) && repeated.findGreatestDepth(lastAttempt.steps[0]) <= depth, nil
+}
+
+// findGreatestDepth returns the greatest depth of the steps of t from firstStep on, until one has a lower depth than the first.
+func (t *tracedRank) findGreatestDepth(firstStep int) (depth int) {
+	firstDepth := -1
+	for _, step := range t.recorder.stepper.steps[firstStep:] {
+		if step.Rank != t.index {
+			continue
+		}
+		if step.recursionDepth < firstDepth {
+			break
+		} else if firstDepth < 0 {
+			firstDepth = step.recursionDepth
+		}
+		depth = max(depth, step.recursionDepth)
+	}
+	return depth
 }
 
 // copyAttempts completes added, whose observation at lastRetry is in its last iteration, with the attempts that cause, a timeout

@@ -1,61 +1,96 @@
 package recorder
 
-import "slices"
+import (
+	"slices"
 
-// A work loop is a loop or a recursion that tests a result in each iteration, but does not wait for it. With the missing result
-// it looks like a poll without break, so only an execution with that result tells them apart.
+	"lakemoor.example/crashcut/sdk/trace"
+)
 
-// isWorkLoop reports whether the loop of candidate goes on in a probe in which the other ranks precede it, and in which t has not
-// its error. Before a fail, it must make changes in several iterations, since a poll may set a flag and keep reading. No flag
-// guards a refused call, so there it suffices that the loop retries all of its attempts.
+// A limit is a timeout only if its loop ends earlier once it has the awaited result. A work loop is a loop or a recursion that
+// makes all of its attempts in any case: its limit is the amount of its work, and each missing result loses a part of that work.
+// With the result missing both make the same calls, so only executions with that result tell them apart.
+
+// isWorkLoop runs two probes in which the other ranks precede the first, or the last, attempt of candidate. The attempts that miss
+// the result add to those of a wait, whereas a work loop makes equally many in both. If the first probe has the error of t too,
+// it shows nothing, and the search judges that schedule.
 func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (bool, error) {
-	isRefusedCall, _ := t.classifyError()
-	isRepetition := candidate.isRepetition && candidate.loop != nil
-	if !isRepetition && (!isRefusedCall || candidate.recursionDepth == 0) {
-		return false, nil
+	runDelayed := func(observationIndex int) (*tracedRank, error) {
+		probed, err := runProbe(t.observations[observationIndex].steps[0], newDelayRestriction(t.index))
+		if err != nil {
+			return nil, err
+		}
+		return probed.ranks[t.index], nil
 	}
-	probed, err := runProbe(t.observations[candidate.start].steps[0], newDelayRestriction(t.index))
-	if err != nil {
+	early, err := runDelayed(candidate.start)
+	if err != nil || early.getErrorSite() == t.getErrorSite() {
 		return false, err
 	}
-	delayed := probed.ranks[t.index]
-	if delayed.getErrorSite() == t.getErrorSite() {
-		return false, nil
-	}
-	var repeated *Loop
-	if isRepetition {
-		index := slices.IndexFunc(delayed.repetitions, func(other *Loop) bool {
-			return other.id == candidate.loop.id && other.firstStepCount == candidate.loop.firstStepCount
-		})
-		if index < 0 {
+	// A poll may store its result and keep reading, or accept a partial one. Its last iteration then changes nothing, so it has no work
+	// to lose. No such stored result guards a refused call.
+	if _, isExplicit := t.classifyError(); isExplicit && candidate.loop != nil {
+		if loop := early.findLoop(candidate.loop); loop != nil && loop.wasUnchanged {
 			return false, nil
 		}
-		if repeated = delayed.repetitions[index]; repeated.changingCount > candidate.loop.changingCount+1 {
-			return true, nil
-		}
 	}
-	later := delayed.observations[min(candidate.start, len(delayed.observations)):]
-	return isRefusedCall && retriesAfterNewResult(t.observations[candidate.lastStart:candidate.end], later, repeated), nil
+	counters := slices.DeleteFunc(t.listAttemptCounters(candidate), func(countAttempts attemptCounter) bool {
+		return countAttempts(early) < countAttempts(t)
+	})
+	if len(counters) == 0 {
+		return false, nil
+	}
+	late, err := runDelayed(candidate.lastStart)
+	return err == nil && slices.ContainsFunc(counters, func(countAttempts attemptCounter) bool {
+		return countAttempts(late) == countAttempts(early)
+	}), err
 }
 
-// retriesAfterNewResult reports whether observations, which begin with those of loop, retry each of attempts, although one has
-// another result at once. loop is nil for a recursion.
-func retriesAfterNewResult(attempts, observations []observation, loop *Loop) (hasNewResult bool) {
-	for _, attempt := range attempts {
-		hasKey := func(observed observation) bool { return observed.observationKey == attempt.observationKey }
-		index := slices.IndexFunc(observations, hasKey)
-		if index < 0 {
-			return false
-		}
-		first, rest := observations[index], observations[index+1:]
-		if loop != nil {
-			if !loop.isRetried[attempt.observationKey] {
-				return false
+// attemptCounter returns the number of attempts that one loop or recursion makes in the execution of rank.
+type attemptCounter func(rank *tracedRank) int
+
+// listAttemptCounters returns one counter for a loop. A recursion has no iterations, so it gets one for each retried call.
+func (t *tracedRank) listAttemptCounters(candidate *timeout) (counters []attemptCounter) {
+	if candidate.loop != nil {
+		return []attemptCounter{func(rank *tracedRank) int {
+			if loop := rank.findLoop(candidate.loop); loop != nil {
+				return loop.attemptCount
 			}
-		} else if next := slices.IndexFunc(rest, hasKey); next < 0 || rest[next].recursion.depth <= first.recursion.depth {
-			return false
-		}
-		hasNewResult = hasNewResult || first.resultHash != attempt.resultHash
+			return 0
+		}}
 	}
-	return hasNewResult
+	earlier := t.observations[candidate.start:candidate.lastStart]
+	for _, attempt := range t.observations[candidate.lastStart:candidate.end] {
+		if slices.ContainsFunc(earlier, attempt.hasSameCall) {
+			counters = append(counters, func(rank *tracedRank) int { return rank.countCalls(attempt, earlier[0].steps[0]) })
+		}
+	}
+	return counters
+}
+
+// findLoop returns the ended loop that has begun at the same point as other, which belongs to another execution, or nil.
+func (a *awaitState) findLoop(other *Loop) *Loop {
+	for _, loop := range slices.Backward(a.loops) {
+		if loop.id == other.id && loop.firstStepCount == other.firstStepCount {
+			return loop
+		}
+	}
+	return nil
+}
+
+// countCalls returns the number of calls of t with the line, name and path of observed from firstStep on, whatever their results.
+func (t *tracedRank) countCalls(observed observation, firstStep int) (count int) {
+	steps, lastID := t.recorder.stepper.steps, -1
+	for index := firstStep; index < len(steps); index++ {
+		step := &steps[index]
+		if step.Rank != t.index || step.operationID == lastID || step.Site.Line != observed.line || step.Site.File != observed.file {
+			continue
+		}
+		path := step.Path
+		if step.Call != trace.None {
+			path = t.recorder.trace.Calls[step.Call].Path
+		}
+		if step.Name == observed.name && path == observed.path {
+			count, lastID = count+1, step.operationID
+		}
+	}
+	return count
 }
