@@ -49,10 +49,19 @@ func (s *Script) formatCode(names []string, omitsDocumentation bool) string {
 
 // ListReachableStrings returns the string literals of the statements that FormatReachableCode covers, in no particular order.
 // It omits docstrings and messages.
-func (s *Script) ListReachableStrings(names ...string) (literals []string) {
+func (s *Script) ListReachableStrings(names ...string) []string {
+	return s.listReachableLiterals(syntax.STRING, names)
+}
+
+// ListReachableBytes is ListReachableStrings for the literals of the type bytes.
+func (s *Script) ListReachableBytes(names ...string) []string {
+	return s.listReachableLiterals(syntax.BYTES, names)
+}
+
+func (s *Script) listReachableLiterals(token syntax.Token, names []string) (literals []string) {
 	for statement := range s.findReachableStatements(names) {
 		syntax.Walk(statement, func(node syntax.Node) bool {
-			if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == syntax.STRING {
+			if literal, isLiteral := node.(*syntax.Literal); isLiteral && literal.Token == token {
 				literals = append(literals, literal.Value.(string))
 			}
 			return !isDocumentation(node) && !isCallOf(node, "fail")

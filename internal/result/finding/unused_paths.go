@@ -3,11 +3,9 @@ package finding
 import (
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 )
@@ -15,12 +13,13 @@ import (
 // ListUnusedPaths returns the paths through which the check of current can miss found, a finding of earlier, because it
 // skips a file that the script no longer produces.
 func ListUnusedPaths(found report.Finding, earlier, current *trace.Trace) []string {
-	vanished := listVanishedPaths(earlier, current)
+	vanished, unchanged := listVanishedPaths(earlier, current), listUnchangedPaths(earlier, current)
+	unchanged = slices.DeleteFunc(unchanged, func(file string) bool { return slices.Contains(found.Files, file) })
 	// If all damaged files have vanished, the damage is gone unless a new path has replaced one of them.
 	if !slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(vanished, file) }) {
 		vanished = slices.DeleteFunc(vanished, func(file string) bool { return slices.Contains(found.Files, file) })
 	}
-	return sortDistinct(slices.Concat(listReplacedFiles(found.Files, earlier, current), vanished))
+	return sortDistinct(slices.Concat(listReplacedFiles(found.Files, earlier, current), vanished, unchanged))
 }
 
 // listReplacedFiles returns those of files that the run of earlier changes, and that of current does not.
@@ -84,20 +83,10 @@ func collectCreatedPaths(t *trace.Trace) (isCreated, isCreatedByRun, isRemoved m
 	return isCreated, isCreatedByRun, isRemoved
 }
 
-// The results of these methods of io can have the names of files.
-var listingMethod, readingMethod = regexp.MustCompile(`\b(?:list_dir|for_each_name)\b`), regexp.MustCompile(`\bread(?:_file)?\b`)
-
 // listVanishedPaths returns the paths that earlier creates, that current never creates, and that its check or restart may look for.
 // If the run of earlier creates a path, the setup of current counts only if the path remains to the end.
-//
-// Those functions can take a name from a listing or from a file, and then follow the script to its new name. Otherwise
-// they build it from their literals and from numbers, or they compare a part of a listed name with a literal.
 func listVanishedPaths(earlier, current *trace.Trace) (vanished []string) {
-	script := sourcetext.ParseWorkload(current.Workload)
-	matcher := newNameMatcher(script.ListReachableStrings("check", "restart"))
-	code := script.FormatUndocumentedCode("check", "restart")
-	listsNames := listingMethod.MatchString(code)
-	readsNames := listsNames || readingMethod.MatchString(code)
+	matcher := newNameMatcher(current.Workload)
 	isEarlier, isOfEarlierRun, _ := collectCreatedPaths(earlier)
 	isCurrent, _, isRemoved := collectCreatedPaths(current)
 	maps.DeleteFunc(isCurrent, func(created string, _ bool) bool { return isOfEarlierRun[created] && isRemoved[created] })
@@ -109,58 +98,10 @@ func listVanishedPaths(earlier, current *trace.Trace) (vanished []string) {
 	}
 	newNames := slices.Collect(maps.Keys(isNewName))
 	for created := range isEarlier {
-		directory, name := path.Dir(created), path.Base(created)
-		if isCurrent[created] || !isCurrent[directory] && isNewName[name] { // In the second case, only an ancestor has another name.
-			continue
-		}
-		isReachable := readsNames || !slices.ContainsFunc(strings.Split(directory, "/"), func(part string) bool { return !matcher.canBuild(part) })
-		if isReachable && (matcher.canBuild(name) || listsNames && matcher.canDistinguish(name, newNames)) {
+		hasRenamedAncestor := !isCurrent[path.Dir(created)] && isNewName[path.Base(created)]
+		if !isCurrent[created] && !hasRenamedAncestor && matcher.canLookFor(created, newNames) {
 			vanished = append(vanished, created)
 		}
 	}
 	return vanished
-}
-
-// fragmentSeparator matches a slash, a number, or a field of the operator % or of the method format.
-var fragmentSeparator = regexp.MustCompile(`/|\d+|%(?:\(\w*\))?[a-zA-Z]|\{[^{}]*\}`)
-
-// nameMatcher has the sorted fragments of some string literals.
-type nameMatcher struct{ fragments []string }
-
-func newNameMatcher(literals []string) nameMatcher {
-	var fragments []string
-	for _, literal := range literals {
-		fragments = append(fragments, fragmentSeparator.Split(literal, -1)...)
-	}
-	return nameMatcher{slices.DeleteFunc(sortDistinct(fragments), func(fragment string) bool { return fragment == "" })}
-}
-
-// canBuild reports whether name is a concatenation of fragments and digits.
-func (m nameMatcher) canBuild(name string) bool {
-	isReached := make([]bool, len(name)+1)
-	isReached[0] = true
-	for start := range len(name) {
-		if !isReached[start] {
-			continue
-		}
-		isReached[start+1] = isReached[start+1] || '0' <= name[start] && name[start] <= '9'
-		for _, fragment := range m.fragments {
-			if strings.HasPrefix(name[start:], fragment) {
-				isReached[start+len(fragment)] = true
-			}
-		}
-	}
-	return isReached[len(name)]
-}
-
-// canDistinguish reports whether a fragment is a prefix, a suffix or a part of name, and is not that of any of others.
-func (m nameMatcher) canDistinguish(name string, others []string) bool {
-	for _, fragment := range m.fragments {
-		for _, hasFragment := range []func(string, string) bool{strings.HasPrefix, strings.HasSuffix, strings.Contains} {
-			if hasFragment(name, fragment) && !slices.ContainsFunc(others, func(other string) bool { return hasFragment(other, fragment) }) {
-				return true
-			}
-		}
-	}
-	return false
 }
