@@ -1,11 +1,13 @@
 # A moved call of a concurrent traced program was `known`
 
-- **Found by:** the review of the fix in `gate-unchanged-program-is-new.md`.
-- **Symptom:** a sync that moved before a write added a bug, and `--fail-on new` passed.
-- **Cause:** `tasks_hash` had the calls without any order, so the program counted as unchanged, and offsets and relations were not compared.
-- **Fix:** the tracer stores two hashes of the order of the first and the last call of each kind. One has the order of the tree of tasks, which is stable for
-  dedicated tasks and for shell commands. The other has the observed order, which is stable for equal jobs that migrate between threads. A program
-  is unchanged only if one of them is equal. Otherwise the orderings must prove `known`, as for any edit.
-- **Limit:** a kind is a call and its path without numbers, so a move between the first and the last repetition of both calls changes neither hash.
-- **Cost:** an unchanged program whose unequal jobs migrate between threads can be `new` if its run also has other offsets or relations.
-- **Tests:** `clients/moved-call-of-concurrent-program-is-known`, `TestCallOrdersDependOnlyOnTheProgram`.
+- **Found by:** the review of the fix in `gate-unchanged-program-is-new.md`, and the independent test of traced programs at dda5e7df.
+- **Symptom:** a sync that moved before a write added a bug, and `--fail-on new` passed. So did two swapped `pwrite` calls, a moved store to a mapping, and a wrong range of `msync`.
+- **Cause:** `tasks_hash` had the calls without any order or range, so the program counted as unchanged, and offsets and relations were not compared.
+- **Fix:** the tracer stores hashes of the whole sequence of calls, stores and ranges. Two have the order of the tree of tasks, which is stable for dedicated tasks, shell
+  commands and pools of equal jobs. One has the observed order, for a sequence that migrates between threads. A program is unchanged only if one of them is equal.
+  Otherwise the orderings must prove `known`, as for any edit.
+- **Argument:** each hash omits only what no order of calls depends on: data, the numbers in names, and the positions of appends. The distance to the previous call on a path replaces those numbers.
+- **Failed attempts:** the order of the first and the last call of each kind missed a move in a middle iteration. Sorted jobs would accept pools of unequal jobs, but
+  `write, write, fsync` and `write, fsync, write` are then equal too.
+- **Cost:** an unchanged program can be `new` if its unequal jobs, or its jobs in mid-course, migrate between threads, and its run also has other offsets or relations.
+- **Tests:** `clients/moved-call-of-concurrent-program-is-known`, `clients/gate-passes-moved-store-or-swapped-writes`, `TestCallOrdersDependOnlyOnTheProgram`, `TestCallOrdersShowAMoveInAMiddleIteration`.

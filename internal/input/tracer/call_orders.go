@@ -2,7 +2,6 @@ package tracer
 
 import (
 	"fmt"
-	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,19 +17,60 @@ var variableText = regexp.MustCompile(`[0-9a-f-]{8,}|\d+`)
 
 // orderedCall is a successful step of the baseline.
 type orderedCall struct {
-	// kind is equal for the repetitions of a call.
-	kind string
+	// kind is equal for the repetitions of a call. path is empty for a mark.
+	kind, path string
 	// position sorts the calls as if each task ran to its end when it starts.
 	position []int
 }
 
-// hashCallOrders returns the Text of trace.CallOrders. Its first hash has the order of the program, which no schedule changes
-// unless calls migrate between threads. Its second has the observed order, which no schedule changes if all tasks make the same calls.
+// hashCallOrders returns the Text of trace.CallOrders. Its first two hashes have the order of the program, which no schedule changes
+// if tasks are dedicated or take equal jobs from a pool. Its third has the observed order, for a sequence that migrates between threads.
+// Only the first has the offsets of appends, which depend on the schedule and on the lengths of earlier data.
 func hashCallOrders(log *capture.Log, roots []string) string {
 	calls := listOrderedCalls(log, roots)
-	observed := hashKindOrder("observed", calls)
+	records := slices.DeleteFunc(slices.Clone(log.Records), func(record capture.Record) bool { return record.Kind != capture.EventRecord })
+	startOffsets := findAppendedFiles(records)
+	observed := hashKindOrder("observed "+hashRanges(records, startOffsets), calls)
 	slices.SortStableFunc(calls, func(a, b orderedCall) int { return slices.Compare(a.position, b.position) })
-	return hashKindOrder("program", calls) + " " + observed
+	slices.SortStableFunc(records, func(a, b capture.Record) int { return strings.Compare(a.Task, b.Task) })
+	return strings.Join([]string{
+		hashKindOrder("exact "+hashRanges(records, nil), calls), hashKindOrder("program "+hashRanges(records, startOffsets), calls), observed,
+	}, " ")
+}
+
+// findAppendedFiles returns the offset of the first write to each file in which each later write of records begins at the end
+// of the previous one.
+func findAppendedFiles(records []capture.Record) map[capture.FileKey]int64 {
+	startOffsets, ends := map[capture.FileKey]int64{}, map[capture.FileKey]int64{}
+	for _, record := range records {
+		if event := record.Event; event.Op == trace.Write {
+			if end, isWritten := ends[record.File]; !isWritten {
+				startOffsets[record.File] = event.Offset
+			} else if event.Offset != end {
+				delete(startOffsets, record.File)
+			}
+			ends[record.File] = event.Offset + int64(len(event.Data))
+		}
+	}
+	return startOffsets
+}
+
+// hashRanges hashes the operation and the range of each of records, which include the stores to a mapping. A write to
+// a file of startOffsets has that offset, and only whether it exceeds a sector.
+func hashRanges(records []capture.Record, startOffsets map[capture.FileKey]int64) string {
+	var text []byte
+	for _, record := range records {
+		startOffset, isAppended := startOffsets[record.File]
+		switch event := record.Event; {
+		case event.Op == trace.Mark:
+			text = fmt.Appendln(text, event.Op)
+		case event.Op == trace.Write && isAppended:
+			text = fmt.Appendln(text, event.Op, startOffset, len(event.Data) > trace.MinSectorSize)
+		default:
+			text = fmt.Appendln(text, event.Op, event.Offset, event.Length, len(event.Data))
+		}
+	}
+	return digest.HashBytes(text).String()
 }
 
 func listOrderedCalls(log *capture.Log, roots []string) (calls []orderedCall) {
@@ -60,27 +100,27 @@ func listOrderedCalls(log *capture.Log, roots []string) (calls []orderedCall) {
 				operand = strconv.Itoa(index) + relativePath
 			}
 		}
+		path := operand
 		if queue := outputs[step.Task]; step.Op == trace.Mark && len(queue) > 0 {
-			operand, outputs[step.Task] = queue[0], queue[1:]
+			operand, path, outputs[step.Task] = queue[0], "", queue[1:]
 		}
 		kind := fmt.Sprint(step.Op, " ", variableText.ReplaceAllLiteralString(operand, "*"))
-		calls = append(calls, orderedCall{kind, slices.Concat(start, []int{2*callCounts[step.Task] + 1})})
+		calls = append(calls, orderedCall{kind, path, slices.Concat(start, []int{2*callCounts[step.Task] + 1})})
 		callCounts[step.Task]++
 	}
 	return calls
 }
 
-// hashKindOrder hashes label, and the kinds of calls in the orders of their first and of their last repetitions. The repetitions
-// between those depend on how a pool has distributed its work.
+// hashKindOrder hashes label, and the kind of each call with the distance to the previous call on its path. That distance tells
+// the files of one kind apart without their numbers, which depend on how a pool has distributed its work.
 func hashKindOrder(label string, calls []orderedCall) string {
-	fields := []string{label}
-	for _, sequence := range []iter.Seq2[int, orderedCall]{slices.All(calls), slices.Backward(calls)} {
-		isListed := map[string]bool{}
-		for _, call := range sequence {
-			if !isListed[call.kind] {
-				isListed[call.kind], fields = true, append(fields, call.kind)
-			}
+	fields, lastIndexes := []string{label}, map[string]int{}
+	for index, call := range calls {
+		distance := 0
+		if lastIndex, isRepeated := lastIndexes[call.path]; isRepeated && call.path != "" {
+			distance = index - lastIndex
 		}
+		fields, lastIndexes[call.path] = append(fields, fmt.Sprint(distance, " ", call.kind)), index
 	}
 	return digest.HashBytes([]byte(strings.Join(fields, "\x00"))).String()
 }

@@ -1,24 +1,29 @@
 package tracer
 
 import (
-	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/input/tracer/capture"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
-// haveSharedOrder compares two logs with the steps "TASK CALL [OPERAND]", which commas separate.
+// haveSharedOrder compares two logs with the steps "TASK CALL [OPERAND [OFFSET]]", which commas separate.
+// A store has no step. A write has one byte for each of the name of its file.
 func haveSharedOrder(first, second string) bool {
 	listHashes := func(steps string) []string {
 		log, ops := &capture.Log{}, map[string]trace.Op{"start": capture.StartOp, "write": trace.Write, "fsync": trace.Fsync, "mark": trace.Mark}
 		for step := range strings.SplitSeq(steps, ",") {
-			fields := append(strings.Fields(step), "")
-			log.Steps = append(log.Steps, capture.Step{Task: fields[0], Op: ops[fields[1]], Path: "/data/" + fields[2], HasSucceeded: true})
-			log.Records = append(log.Records, capture.Record{Task: fields[0], Event: trace.Event{Op: ops[fields[1]], Data: []byte(fields[2])}})
+			fields := append(strings.Fields(step), "", "")
+			offset, _ := strconv.ParseInt(fields[3], 10, 64)
+			event := trace.Event{Op: ops[fields[1]], Offset: offset, Data: []byte(fields[2])}
+			if log.Records = append(log.Records, capture.Record{Task: fields[0], Event: event}); fields[1] == "store" {
+				log.Records[len(log.Records)-1].Event.Op = trace.Write
+			} else {
+				log.Steps = append(log.Steps, capture.Step{Task: fields[0], Op: event.Op, Path: "/data/" + fields[2], HasSucceeded: true})
+			}
 		}
 		return strings.Fields(hashCallOrders(log, []string{"/data"}))
 	}
@@ -31,17 +36,26 @@ func TestCallOrdersDependOnlyOnTheProgram(t *testing.T) {
 		"unequal tasks": {"0.1 write a, 0.1 fsync a, 0.2 write b", "0.2 write b, 0.1 write a, 0.1 fsync a"},
 		"missing wait":  {"0.1 start, 0.1 write a, 0 mark saved", "0.1 start, 0 mark saved, 0.1 write a"},
 		"pool":          {"0.1 write a1, 0.2 write a2, 0.2 fsync a2, 0.1 fsync a1", "0.2 write a2, 0.2 fsync a2, 0.2 write a1, 0.2 fsync a1"},
-		"migration":     {"0.1 write a, 0.2 fsync a", "0.2 write a, 0.1 fsync a"},
+		"offsets":       {"0.1 write a 0, 0.2 write a 1", "0.2 write a 1, 0.1 write a 0"},
+		"appends":       {"0.1 write a 5, 0.2 write a 6, 0.2 fsync a", "0.2 write a 5, 0.2 fsync a, 0.1 write a 6"},
+		"pool with a log": {
+			"0.1 write a1, 0.1 write log, 0.2 write a2, 0.1 write a3, 0.2 write log, 0.1 write log",
+			"0.2 write a1, 0.1 write a2, 0.2 write log, 0.2 write a3, 0.2 write log, 0.1 write log",
+		},
+		"migration": {"0.1 write a, 0.2 fsync a", "0.2 write a, 0.1 fsync a"},
 	} {
 		if !haveSharedOrder(logs[0], logs[1]) {
 			t.Errorf("%s: two schedules of one program share no order", name)
 		}
 	}
 	for name, logs := range map[string][2]string{
-		"thread":     {"0.1 write a, 0.1 fsync a", "0.1 fsync a, 0.1 write a"},
-		"commands":   {"0.1 write a, 0.2 fsync a", "0.1 fsync a, 0.2 write a"},
-		"last write": {"0 write a, 0 write a, 0 fsync a", "0 write a, 0 fsync a, 0 write a"},
-		"mark":       {"0 mark begun, 0.1 fsync a, 0 mark saved, 0 mark ended", "0 mark begun, 0 mark saved, 0.1 fsync a, 0 mark ended"},
+		"thread":         {"0.1 write a, 0.1 fsync a", "0.1 fsync a, 0.1 write a"},
+		"commands":       {"0.1 write a, 0.2 fsync a", "0.1 fsync a, 0.2 write a"},
+		"swapped writes": {"0 write a 0, 0 fsync a, 0 write a 8", "0 write a 8, 0 fsync a, 0 write a 0"},
+		"offset":         {"0 write a 0", "0 write a 8"},
+		"store":          {"0 store a, 0 fsync a", "0 fsync a, 0 store a"},
+		"last write":     {"0 write a, 0 write a, 0 fsync a", "0 write a, 0 fsync a, 0 write a"},
+		"mark":           {"0 mark begun, 0.1 fsync a, 0 mark saved, 0 mark ended", "0 mark begun, 0 mark saved, 0.1 fsync a, 0 mark ended"},
 	} {
 		if haveSharedOrder(logs[0], logs[1]) {
 			t.Errorf("%s: a moved call leaves an order unchanged", name)
@@ -50,10 +64,14 @@ func TestCallOrdersDependOnlyOnTheProgram(t *testing.T) {
 }
 
 func TestCallOrdersShowAMoveInAMiddleIteration(t *testing.T) {
-	const iteration = "0 write a, 0 fsync a"
-	var err error
-	if haveSharedOrder(iteration+","+iteration+","+iteration, iteration+", 0 fsync a, 0 write a,"+iteration) {
-		err = errors.New("the moved fsync leaves an order unchanged")
+	for iteration, moved := range map[string]string{
+		"0 write a, 0 fsync a":                                  "0 fsync a, 0 write a",
+		"0.1 write a, 0.1 fsync b, 0.1 mark saved":              "0.1 write a, 0.1 mark saved, 0.1 fsync b",
+		"0 write a, 0 write a, 0 fsync a, 0 write a, 0 fsync a": "0 write a, 0 fsync a, 0 write a, 0 write a, 0 fsync a",
+		"0 write a1, 0 fsync a1, 0 write a2, 0 fsync a2":        "0 write a2, 0 fsync a1, 0 write a1, 0 fsync a2",
+	} {
+		if haveSharedOrder(iteration+","+iteration+","+iteration, iteration+","+moved+","+iteration) {
+			t.Errorf("%q in place of the second %q leaves an order unchanged", moved, iteration)
+		}
 	}
-	testutil.ExpectKnownBug(t, "the orders omit the iterations between the first and the last", err)
 }
