@@ -56,8 +56,15 @@ type OperationIndex struct {
 	isScript                bool
 	// barrierCounts has the number of barriers that the rank of a call has passed. Only those order the ranks of a script.
 	barrierCounts map[*trace.Call]int
-	// publishedPaths memoizes side.getPublishedPath.
-	publishedPaths map[string]string
+	// publishedPaths memoizes side.getPublishedPath, and renameEvents has the ascending events that rename each path.
+	publishedPaths map[pathGeneration]string
+	renameEvents   map[string][]int32
+}
+
+// pathGeneration identifies a file by its path and server, and by the number of earlier renames of that path and its ancestors.
+type pathGeneration struct {
+	path, server string
+	renameCount  int
 }
 
 // NewOperationIndex takes time linear in the size of g.
@@ -65,7 +72,11 @@ func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 	t := g.Trace
 	x := &OperationIndex{
 		graph: g, layer: layer, start: Operation{Kind: OperationKind{call: "start"}}, isScript: sourcetext.IsRecordingOfRun(t),
-		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[string]string{},
+		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[pathGeneration]string{},
+		renameEvents: map[string][]int32{},
+	}
+	for _, entry := range listRenames(t) {
+		x.renameEvents[entry.oldPath] = append(x.renameEvents[entry.oldPath], entry.event)
 	}
 	x.barrierCounts = map[*trace.Call]int{}
 	passedCounts := map[int32]int{}
@@ -185,7 +196,7 @@ func (x *OperationIndex) HasEdge(required []persistence.Node, trigger persistenc
 	return !slices.ContainsFunc(required, func(node persistence.Node) bool { return !x.graph.Precedes(node, trigger) })
 }
 
-// describeOperation returns the description of o without its offset, ordinal and server.
+// describeOperation returns the description of o without the qualifiers of newQualifier.
 func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 	s, description := o.side, assumption.Operation{Call: assumption.EscapeLiteral(o.Kind.call), Phase: o.Kind.phase}
 	switch {
@@ -199,18 +210,24 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 			description.ClientCall = assumption.EscapeLiteral(s.Call)
 		}
 	case x.layer == task.Filesystem:
-	case s.Call == "mark" && s.Path == "":
+	case s.Call == "mark" && getMarkText(s.Path, s.event.Data) == "":
 		description.Path = assumption.EmptyText
 	case x.isScript:
 		description.Path = assumption.EscapeLiteral(cmp.Or(s.getNewPath(), s.Path))
 	case s.Call == "mark":
-		description.Path = getStableLabel(s.Path)
+		description.Path = getStableLabel(getMarkText(s.Path, s.event.Data))
 	default:
-		name := cmp.Or(s.getNewPath(), s.Path)
-		if x.publishedPaths[name] == "" {
-			x.publishedPaths[name] = GetStablePath(s.getPublishedPath(x.graph.Trace))
+		key := pathGeneration{path: cmp.Or(s.getNewPath(), s.Path), server: s.Server}
+		for name := key.path; name != path.Dir(name); name = path.Dir(name) {
+			count, _ := slices.BinarySearch(x.renameEvents[name], s.Event)
+			key.renameCount += count
 		}
-		description.Path = x.publishedPaths[name]
+		if x.publishedPaths[key] == "" {
+			x.publishedPaths[key] = GetStablePath(s.getPublishedPath(x.graph.Trace))
+		}
+		if description.Path = x.publishedPaths[key]; s.call == nil && len(x.graph.Trace.Servers) > 1 { // Each server has its own paths.
+			description.Server = assumption.EscapeLiteral(s.Server)
+		}
 	}
 	return description
 }

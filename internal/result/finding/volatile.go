@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/result/assumption"
 )
 
@@ -30,9 +31,25 @@ func GetStablePath(filePath string) string {
 	return replaceVolatileParts(pattern, volatilePathPart)
 }
 
-// getStableLabel is GetStablePath for a printed line.
+// getMarkText returns all of output, the data of a mark, if label is its truncated form, and otherwise label.
+func getMarkText(label string, output []byte) string {
+	if text := strings.ToValidUTF8(strings.TrimSpace(string(output)), "?"); text != "" && strings.HasPrefix(text, strings.TrimSuffix(label, "?")) {
+		return text
+	}
+	return label
+}
+
+// labelLengthLimit is the length from which getStableLabel abbreviates a pattern.
+const labelLengthLimit = 1024
+
+// getStableLabel is GetStablePath for a printed line. It replaces a long one by a hash, in letters that no pattern takes for a number.
 func getStableLabel(label string) string {
-	return replaceVolatileParts(assumption.EscapeLiteral(label), volatileLabelPart)
+	pattern := replaceVolatileParts(assumption.EscapeLiteral(label), volatileLabelPart)
+	if len(pattern) < labelLengthLimit {
+		return pattern
+	}
+	letters := digest.HashBytes([]byte(pattern)).String()[:24]
+	return "long output " + strings.Map(func(digit rune) rune { return 'g' + rune(strings.IndexRune("0123456789abcdef", digit)) }, letters)
 }
 
 // replaceVolatileParts replaces each match of volatilePart in pattern by assumption.AnyNumber, between the match's first two groups.

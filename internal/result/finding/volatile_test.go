@@ -2,6 +2,7 @@ package finding
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -41,5 +42,21 @@ func TestStablePatternsMatchOnlyOtherRuns(t *testing.T) {
 		if actual := assumption.NewRules(formatRule(test.earlier)).ImpliesAll([]string{formatRule(test.current)}); actual != test.isImplied {
 			t.Errorf("%q implies %q: %v, expected %v", test.earlier, test.current, actual, test.isImplied)
 		}
+	}
+}
+
+func TestRulesHaveTheWholeOutputOfAMark(t *testing.T) {
+	for _, length := range []int{80, 5000} {
+		prefix := strings.Repeat("x", length)
+		getPattern := func(suffix string) string { return getStableLabel(getMarkText(prefix[:80], []byte(prefix+suffix))) }
+		if getPattern(" written\n") == getPattern(" committed\n") {
+			t.Errorf("two lines with %d equal bytes have one pattern", length)
+		}
+		if first, second := getPattern(" written in 3 ms\n"), getPattern(" written in 14 ms\n"); first != second || len(first) > labelLengthLimit {
+			t.Errorf("two durations after %d bytes give the patterns %q and %q, expected one short pattern", length, first, second)
+		}
+	}
+	if text := getMarkText("saved", nil); text != "saved" {
+		t.Errorf("the text of a mark without output is %q, expected its label", text)
 	}
 }
