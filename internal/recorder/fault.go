@@ -47,6 +47,9 @@ type faultInjector struct {
 	pauseDescription    string
 	// failedClientCall is the outermost one in which a disk call has failed.
 	failedClientCall int32
+	// readingRank, unless nil, is the rank in whose read by path a disk call has failed, and readOperationID is its operationID then.
+	readingRank     *tracedRank
+	readOperationID int
 	// eventCountsAtError holds, by process, the number of events at the first ReportError after the fault.
 	eventCountsAtError map[int32]int
 }

@@ -33,6 +33,9 @@ func (r *recorder) newErrorInjector(server int) errorInjector {
 		}
 		description := r.beginFault(call.DescribeError(f.Fault, r.endpoints[server].Name), clientCall)
 		f.failedClientCall = r.findOutermostCall(clientCall)
+		if request := r.getTask(traced.current.id).request; request != nil && clientCall == trace.None && request.readPath != "" {
+			f.readingRank, f.readOperationID = r.ranks[request.rank], r.ranks[request.rank].operationID
+		}
 		mark := diskEvent{Op: trace.Mark, Offset: trace.FaultOffset, Name: trace.DiskError, Data: []byte(description), Site: findDiskCaller()}
 		events, effect := []diskEvent{mark}, f.Effect
 		if effect == faults.DroppedPages || effect == faults.CleanPages {

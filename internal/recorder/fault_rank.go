@@ -133,13 +133,27 @@ func (t *tracedRank) isPolling() bool {
 	return r.fault.exchangeLimit < 0
 }
 
-// ReportError tells the recorder that the program of rank has received an error. The trace has no failed read by path.
+// ReportError tells the recorder that the program of rank has received an error. The trace has no call for a failed read by path.
 func ReportError(rank Rank) {
 	if t, isTraced := rank.(*tracedRank); isTraced && t.recorder.isAfterFault() && !t.recorder.fault.isInNextJob {
 		if fault := t.recorder.fault; fault.eventCountsAtError[t.process] == 0 {
 			fault.eventCountsAtError[t.process] = len(t.recorder.trace.Events)
 		}
+		t.recordFailedRead()
 	}
+}
+
+// recordFailedRead adds the last operation of the rank to the mark of a disk error, if it is the read by path that has had that error.
+func (t *tracedRank) recordFailedRead() {
+	recorded, fault := &t.recorder.trace, t.recorder.fault
+	if fault.readingRank != t || t.operationID != fault.readOperationID+1 {
+		return
+	}
+	if index := recorded.FindFaultMark(trace.DiskError); index != trace.None {
+		mark, read := &recorded.Events[index], t.lastRead
+		mark.Path, mark.Data = read.name+" "+read.path, fmt.Appendf(nil, "%s, in the %s at %s:%d", mark.Data, read.name, read.site.File, read.site.Line)
+	}
+	fault.readingRank = nil
 }
 
 // hasRunHandler reports whether a rank has done more than close files after one of its outermost calls or reads has failed.

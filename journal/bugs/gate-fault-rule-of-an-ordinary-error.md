@@ -5,6 +5,4 @@
 - **Cause:** the rule named the first failed call after the fault, which was a `mkdir` with its ordinary `EEXIST`.
 - **Fix:** a call on a name gets the rule only if the fault happens in that call. `write` and `fsync` can report an earlier fault, and keep theirs unless their file was removed.
   Any other execution has the assumptions `none`.
-- **Still open:** the title still names the `mkdir`, because a trace has neither the errors of its calls nor the calls that read by path
-  (`reports/failed-read-is-blamed-on-a-later-call`).
 - **Test:** `reports/fault-rule-accepts-a-failed-read`.

@@ -17,7 +17,7 @@ const (
 	PowerLoss = "power loss"
 	// ServerLoss means that each crash of the execution, before the Mark too, also destroys the server's disk.
 	ServerLoss = "server loss"
-	// DiskError makes the disk call at Site return an error.
+	// DiskError makes the disk call at Site return an error. If that has failed a read by path, Path has its name, a space and its path.
 	DiskError = "disk error"
 	RankKill  = "rank kill"
 	// NextJob follows the end of all ranks. The later calls are those of a new client.

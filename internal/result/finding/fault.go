@@ -40,6 +40,10 @@ func findFault(t *trace.Trace, layer task.Layer) *faultCause {
 			cause.condition += " in " + strings.TrimPrefix(call.Name, trace.FailedPrefix)
 		}
 		cause.fix = "Make the other clients complete or undo what the killed rank has begun, and report no success that depends on it."
+	case event.Name == trace.DiskError && event.Path != "" && layer == task.Application:
+		name, readPath, _ := strings.Cut(event.Path, " ")
+		cause.condition, cause.assumption = name+" fails", describeSuccess(t, &trace.Call{Name: name, Path: readPath})
+		cause.fix = fmt.Sprintf("Handle the error of the %s of %s. It does not show that the file is missing or damaged.", name, readPath)
 	case failed != nil && layer != task.Filesystem:
 		name := strings.TrimPrefix(failed.Name, trace.FailedPrefix)
 		function, source := describeSite(t, failed.Site)
