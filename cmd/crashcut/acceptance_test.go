@@ -132,3 +132,53 @@ def check(io):
 	w.writeFile("a.star", strings.Replace(source, "rank > 0", "False", 1))
 	w.runCommand(1, "check", "a.star", "--skip-fix-tests", "--accepted-risks", "risks.txt")
 }
+
+// damagedLogScript can damage its log in run or in restart. Its check requires /model only between two marks.
+const damagedLogScript = `
+def setup(io):
+    io.write(io.create("/model"), 0, "model")
+    io.write(io.create("/log"), 0, "old")
+def save_log(io):
+    io.write(io.create("/log.tmp"), 0, "new")
+    io.rename("/log.tmp", "/log")
+    io.create("/finished")
+def run(io, rank):
+    FIRST_CALL
+    io.mark("begun")
+    io.mark("ended")
+def restart(io):
+    if io.read_file("/log") not in (b"old", b"new"):
+        DAMAGE
+    elif io.exists("/dirty") and not io.exists("/finished"):
+        save_log(io)
+def check(io):
+    is_required = io.reached("begun") and not io.reached("ended")
+    for is_valid in (io.read_file("/log") in (b"old", b"new"), not is_required or io.exists("/model")):
+        if not is_valid:
+            fail("damaged")
+`
+
+func TestRulesNameEachChangeOfRestartInFailingStates(t *testing.T) {
+	testutil.SkipLongTest(t)
+	for _, firstCall := range []string{"save_log(io)", `io.create("/dirty")`} {
+		t.Run(firstCall, func(t *testing.T) {
+			w := newWorkspace(t)
+			writeScript := func(damage string) {
+				w.writeFile("job.star", strings.NewReplacer("FIRST_CALL", firstCall, "DAMAGE", damage).Replace(damagedLogScript))
+			}
+			check := []string{"check", "--skip-fix-tests", "--seed", "5", "--accepted-risks", "risks.txt", "job.star"}
+			writeScript("pass")
+			w.writeRisks("job.star")
+			writeScript(`io.fsync_dir("/")`)
+			w.runCommand(0, check...)
+			for _, damage := range []string{`io.rename("/model", "/old") if io.exists("/finished") else None`, `io.unlink("/model")`} {
+				writeScript(damage)
+				if output := w.runCommand(1, check...).stdout; !strings.Contains(output, "file /model may be") {
+					t.Errorf("with %s and %s, the report asks for no rule for /model:\n%s", firstCall, damage, output)
+				}
+			}
+			w.writeRisks("job.star")
+			w.runCommand(0, check...)
+		})
+	}
+}

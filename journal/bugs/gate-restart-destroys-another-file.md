@@ -9,7 +9,6 @@
   No such rule is needed if the check has failed on the only damaged file, so most earlier rules stay sufficient.
 - **Rejected:** the plain rule for such files. A check that reads `/model` last already gives it to the harmless version.
 - **Cost:** about six images in memory for each finding of a script with `restart` and for each such crash: 3% on 28 failing scripts.
-- **Still open:** of the pairs of crashes, only witnesses are compared (`reports/second-restart-destroys-a-file-outside-the-witness`). The changes of
-  the second `restart` have no log.
+- **Limit:** of the pairs of crashes, only witnesses are compared. See `gate-restart-changes-in-accepted-states.md`.
 - **Tests:** `reports/accepted-risk-covers-file-that-restart-destroys`, with five forms of the check after one and two crashes, and
   `reports/restart-destroys-a-file-outside-the-witness`.

@@ -62,6 +62,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 			context.(task.OverlayContext).SetOverlay(outcome)
 			return
 		}
+		crash.AddPathChanges(overlay.PathChanges)
 		hasFailed := c.reportRestartFailures(context, symbolic, result)
 		for index, path := range result.Abandoned {
 			source := script.FormatSource(result.AbandonedPositions[index])

@@ -19,6 +19,9 @@ func (e *evaluator) admitPath(path string, isExclusive bool) {
 // finishCall follows a successful call that changes or syncs path, and returns None.
 func (e *evaluator) finishCall(path string, isChange bool) value {
 	e.admitPath(path, isChange)
+	if isChange {
+		e.logPathChange(path)
+	}
 	return starlark.None
 }
 

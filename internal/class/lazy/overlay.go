@@ -8,6 +8,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
@@ -19,6 +20,8 @@ type Overlay struct {
 	IsBypassed task.Condition
 	// HasCrashed means that RestartOptions.Crash has followed a change.
 	HasCrashed bool
+	// PathChanges is empty without RestartOptions.Crash. With HasCrashed, it has only the changes after that crash.
+	PathChanges []changelog.PathChange
 	// entries holds the changed names by the handle of their directory. Each value is a nodeValue, or a choice of them.
 	entries map[string]map[string]value
 	// versions holds the contents of the changed files by their handle. The conditions partition the states that have the file.

@@ -230,6 +230,6 @@ func (e *evaluator) callRename(arguments []value) value {
 			return starlark.None
 		})
 	})
-	e.admitPath(newPath, true)
+	e.finishCall(newPath, true)
 	return e.finishCall(oldPath, true)
 }

@@ -82,6 +82,18 @@ func (e *evaluator) logChange(change changelog.Change) *changelog.Change {
 	return &change
 }
 
+// logPathChange adds a change of path in the flow to Overlay.PathChanges.
+func (e *evaluator) logPathChange(path string) {
+	if e.restart.Crash == nil {
+		return
+	}
+	change := changelog.PathChange{Path: path, Selector: e.getSelector()}
+	if !e.restart.hasCrashed {
+		change.Site = e.describeCallStack()
+	}
+	e.call.Overlay.PathChanges = append(e.call.Overlay.PathChanges, change)
+}
+
 // changeEntries sets entries atomically in the flow. removed is the node that loses its name, if there is one.
 func (e *evaluator) changeEntries(removed fsview.Node, entries ...link) {
 	change := changelog.Change{Kind: changelog.Name, Object: removed}
@@ -156,7 +168,7 @@ func (e *evaluator) crashRestart() {
 		overlay.versions[file.Handle] = e.crashVersions(file, log.edits[file], finalVersions[file.Handle], finalContents)
 	}
 	e.endFlowIf(r.Crash.IsVoid())
-	r.hasCrashed = true
+	r.hasCrashed, overlay.PathChanges = true, nil
 }
 
 // crashVersions returns the versions of file after the crash: the initial one if no edit has been executed, those of

@@ -25,6 +25,12 @@ func (c *Confirmer) CompleteAssumptions(suspect Suspect) explain.Proof {
 	return explain.CompleteAssumptions(g.Table, tails, suspect.Leaves, c.getRefutedUnderRules(), rules)
 }
 
+// TestUnrefuted returns the crashes of suspect that real servers may have, also under Servers.ListAssumptions.
+func (c *Confirmer) TestUnrefuted(suspect Suspect) guard.Guard {
+	table := c.index.graph.Table
+	return table.And(table.Or(suspect.Guards...), c.getRefutedUnderRules().Not())
+}
+
 // getRefutedUnderRules returns the union of the refuted cubes that stay refuted under Servers.ListAssumptions. A rule can
 // make an unsynced write take effect, so the discard of such data by recovery then refutes nothing.
 func (c *Confirmer) getRefutedUnderRules() guard.Guard {

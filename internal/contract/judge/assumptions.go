@@ -2,9 +2,11 @@ package judge
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/confirm"
+	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -72,6 +74,9 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 	if e.hasSeveralRanks() && !slices.Contains(proof.Assumptions, assumption.None) {
 		proof.Assumptions = append(proof.Assumptions, assumption.ListConsequences(append(e.ListAssumptions(), proof.Assumptions...))...)
 	}
+	if !slices.Contains(proof.Assumptions, assumption.None) {
+		proof.Assumptions = append(proof.Assumptions, e.listRestartChanges(confirmer, suspect)...)
+	}
 	if len(proof.Assumptions) == 0 {
 		return
 	}
@@ -95,6 +100,25 @@ func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect c
 		nearest.Assumptions = proof.Assumptions // No later item needs to complete them.
 		e.getKnowledge().Findings = append(e.getKnowledge().Findings, nearest)
 	}
+}
+
+// listRestartChanges returns the assumptions for the paths that the last restart changes in the crashes or pairs of suspect.
+func (e *evaluation) listRestartChanges(confirmer *confirm.Confirmer, suspect confirm.Suspect) []string {
+	if suspect.Layer != task.Application || !finding.HasRestart(e.class.Trace) {
+		return nil
+	}
+	changes, failing := suspect.Pairs, confirmer.TestUnrefuted(suspect)
+	if !suspect.IsSecondCrash {
+		phases, _ := e.buildPhases(e.graph)
+		var err error
+		domain := e.graph.Table.Or(suspect.Guards...)
+		changes, err = secondcrash.EvaluateChanges(e.class.Trace, e.graph.Table, task.Program{Oracle: phases}, domain, e.selector.getRunBudget())
+		if err != nil {
+			return finding.FormatRestartChanges(secondcrash.AnyPath)
+		}
+		e.EvaluationWork += changes.Work
+	}
+	return finding.FormatRestartChanges(slices.Collect(maps.Keys(changes.ListPathCrashes(failing, finding.NewRulePatternFunction(e.class.Trace))))...)
 }
 
 // encodeSummary returns the trace.ContractSummary, unless it is empty. It repeats the assumptions of the recorded

@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
@@ -75,16 +76,19 @@ func selectRequiredDirectories(candidates []string, actual, expected map[string]
 	})
 }
 
-// addRestartDamage adds the assumptions for the files that the script's restart damages after the failing first crashes.
-// It compares the witnesses of findings, and one crash for each change that restart makes after any of them,
+// addRestartDamage adds the assumptions for the paths that the script's restart changes or damages after the failing first crashes.
+// For the damage, it compares the witnesses of findings, and one crash for each change that restart makes after any of them,
 // with the latest failing crash that follows it, in which the check can require further files.
 func (s *search) addRestartDamage(findings []report.Finding) {
-	compared := slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool {
-		return found.Crash == nil || found.Comparison == nil && found.Damage != restartFailedDamage
+	acceptable := slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool {
+		return found.Layer != string(task.Application) || len(found.Assumptions) == 0 || slices.Contains(found.Assumptions, assumption.None)
 	})
-	if len(compared) == 0 || s.findScriptRestart() == nil || s.err != nil {
+	if len(acceptable) == 0 || s.findScriptRestart() == nil || s.err != nil {
 		return
 	}
+	compared := slices.DeleteFunc(slices.Clone(acceptable), func(found report.Finding) bool {
+		return found.Crash == nil || found.Comparison == nil && found.Damage != restartFailedDamage
+	})
 	for _, found := range compared {
 		witness, err := s.graph.DecodeCrash(*found.Crash)
 		if s.err = cmp.Or(s.err, err); s.err != nil {
@@ -96,11 +100,19 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 			s.compareCrashFiles(witness, found.Comparison.References, []report.Finding{found})
 		}
 	}
-	if slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Layer != string(task.Application) }) {
-		return // A finding of a lower layer explains any failure of the check in its states.
+	// A finding of a lower layer explains any failure of the check in its states.
+	hasLowerFinding := slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Layer != string(task.Application) })
+	if hasLowerFinding && s.graph.Trace.Execution.HasContractVerdict() {
+		return
 	}
-	crashes, err := secondcrash.ListChangingCrashes(s.graph, s.program, s.table.Export([]guard.Guard{s.passing.Not()}))
-	s.err = cmp.Or(s.err, err)
+	changes, err := secondcrash.EvaluateChanges(s.graph.Trace, s.table, s.program, s.passing.Not(), s.runBudget)
+	if s.err = cmp.Or(s.err, err); s.err != nil {
+		return
+	}
+	if s.addRestartChanges(changes, acceptable); hasLowerFinding || len(compared) == 0 {
+		return
+	}
+	crashes := changes.ListChangingCrashes()
 	for _, crash := range slices.Clone(crashes) {
 		later := s.findLaterFailingCrash(crash)
 		if !slices.ContainsFunc(crashes, func(other persistence.Set) bool { return slices.Equal(other, later) }) {
@@ -110,6 +122,36 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 	for _, crash := range crashes {
 		s.compareWithLaterCrash(crash, compared)
 	}
+}
+
+// addRestartChanges adds an assumption for each path that restart changes after a failing first crash, to the one of findings
+// whose assertion fails there. If that is unknown, it adds it to all.
+func (s *search) addRestartChanges(changes *secondcrash.Evaluation, findings []report.Finding) {
+	crashes := changes.ListPathCrashes(guard.True, finding.NewRulePatternFunction(s.graph.Trace))
+	for _, pattern := range slices.Sorted(maps.Keys(crashes)) {
+		affected := findings
+		if crash := crashes[pattern]; crash != nil && len(findings) > 1 {
+			result, err := replayWitness(s.graph, s.builder, protocol.ReplayRequest{Set: crash}, s.program, nil)
+			s.err = cmp.Or(s.err, err)
+			if found, _, isFound := matchFailure(result.Failures, findings); isFound {
+				affected = []report.Finding{found}
+			}
+		}
+		for _, found := range affected {
+			s.result.Damage = append(s.result.Damage, report.Finding{ID: found.ID, Assumptions: finding.FormatRestartChanges(pattern)})
+		}
+	}
+}
+
+// matchFailure returns the first of failures that has the damage of one of findings, and that finding. It prefers one with the same line.
+func matchFailure(failures []task.Failure, findings []report.Finding) (_ report.Finding, _ task.Failure, isFound bool) {
+	for _, failure := range failures {
+		equal := slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool { return found.Damage != failure.Damage })
+		if source, _, _ := strings.Cut(failure.Message, " "); len(equal) > 0 {
+			return equal[max(0, slices.IndexFunc(equal, func(other report.Finding) bool { return strings.HasPrefix(other.Message, source) }))], failure, true
+		}
+	}
+	return report.Finding{}, task.Failure{}, false
 }
 
 // compareWithLaterCrash calls compareCrashFiles with the result of findLaterPassingCrash, if there is one.
@@ -188,16 +230,10 @@ func (s *search) compareCrashFiles(crash persistence.Set, references []report.Cr
 	result, err := replayWitness(s.graph, s.builder, protocol.ReplayRequest{Set: crash, References: references}, s.program, nil)
 	s.err = cmp.Or(s.err, err)
 	// Any other failure names its file and does not stop the check.
-	index := slices.IndexFunc(result.Failures, func(failure task.Failure) bool {
-		return slices.ContainsFunc(findings, func(found report.Finding) bool { return found.Damage == failure.Damage })
-	})
-	if index < 0 {
+	found, failure, isFound := matchFailure(result.Failures, findings)
+	if !isFound {
 		return
 	}
-	failure := result.Failures[index]
-	findings = slices.DeleteFunc(slices.Clone(findings), func(found report.Finding) bool { return found.Damage != failure.Damage })
-	source, _, _ := strings.Cut(failure.Message, " ")
-	found := findings[max(0, slices.IndexFunc(findings, func(other report.Finding) bool { return strings.HasPrefix(other.Message, source) }))]
 	found.Comparison = cmp.Or(found.Comparison, &report.Comparison{}) // The check has read no file if restart has failed.
 	readFiles := found.Comparison.ReadFiles
 	if index := slices.Index(readFiles, failure.File); index > 0 {

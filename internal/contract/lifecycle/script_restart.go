@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -11,6 +12,8 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -284,9 +287,10 @@ func (s *search) listRestartRules() (texts []string) {
 	return texts
 }
 
-// completeAssumptions adds the rules for the failing pairs that were not reproduced, unless the contract graph gives them.
+// completeAssumptions adds the rules for the paths that the second restart changes in the failing pairs, and those for
+// the pairs that were not reproduced, unless the contract graph gives them.
 func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
-	if len(s.result.Damage) == 0 || s.features == nil || s.graph.Trace.Execution.HasContractVerdict() {
+	if len(s.result.Damage) == 0 || s.features == nil {
 		return
 	}
 	var failing []guard.Guard
@@ -296,7 +300,13 @@ func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
 		}
 	}
 	first := &s.result.Damage[0]
-	first.Assumptions = append(evaluation.CompleteRules(failing, guard.True, s.listRestartRules()), first.Assumptions...)
+	if !s.graph.Trace.Execution.HasContractVerdict() {
+		first.Assumptions = append(evaluation.CompleteRules(failing, guard.True, s.listRestartRules()), first.Assumptions...)
+	}
+	if len(first.Assumptions) > 0 && !slices.Contains(first.Assumptions, assumption.None) {
+		crashes := evaluation.ListPathCrashes(evaluation.Table.Or(failing...), finding.NewRulePatternFunction(s.graph.Trace))
+		first.Assumptions = slices.Concat(first.Assumptions, finding.FormatRestartChanges(slices.Collect(maps.Keys(crashes))...))
+	}
 }
 
 // searchPlacements restarts after crash in each placement of what the restart creates, and reports whether a second crash fails.

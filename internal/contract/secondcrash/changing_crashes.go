@@ -1,54 +1,80 @@
 package secondcrash
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// ListChangingCrashes returns first crashes of domain. For each call stack of restart and each path that it changes, apart
-// from its numbers, restart makes that change after one of them. It omits the changes beyond the budget of one case.
-func ListChangingCrashes(recorded *persistence.Graph, program task.Program, domain guard.Exported) (crashes []persistence.Set, err error) {
-	extended, added, err := appendVariables(recorded.Trace, estimateCounts(recorded.Trace, nil))
-	if err != nil {
-		return nil, err
+// EvaluateChanges logs the changes of restart after the crashes in domain, a guard of table, and evaluates no second crash.
+// The result has that domain as Passing, and supports only ListPathCrashes, ListChangingCrashes and MeasureWork.
+func EvaluateChanges(recorded *trace.Trace, table *guard.Table, program task.Program, domain guard.Guard, runBudget int64) (*Evaluation, error) {
+	e := &Evaluation{Table: table, Passing: domain, crash: &crash{history: newHistory(recorded), table: table}, solver: table.NewSolver()}
+	e.runBudget = cmp.Or(runBudget, explore.DefaultRunBudget)
+	e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
+	err := e.exploreRecovery(program)
+	for groups := ListRankGroups(recorded); len(groups) > 0 && err == nil; {
+		s := e.newScope(groups[0], variableCounts{})
+		s.isCase, s.onlyLogsChanges = true, true
+		if _, err = e.exploreScope(s); e.HasDependentRanks && s.ranks != nil {
+			groups, e.Leaves, e.crash.pathChanges = [][]int{nil}, slices.Clone(e.recovery.Leaves), nil
+		} else {
+			groups = groups[1:]
+		}
 	}
-	table := guard.NewTable(extended)
-	table.RefutesEagerly = true
-	roots, err := table.Import(domain)
-	if err != nil {
-		return nil, err
+	e.exploredStepCount = table.GetSolverStepCount()
+	return e, err
+}
+
+// AnyPath is the key, in a result of ListPathCrashes, of the changes that the lazy evaluator has not logged.
+const AnyPath = ""
+
+// ListPathCrashes returns each result of getPattern for a path that the last restart may change in failing, within Passing.
+// Its value is such a crash or pair, or nil if the solver has neither found nor excluded one.
+func (e *Evaluation) ListPathCrashes(failing guard.Guard, getPattern func(path string) string) map[string]persistence.Set {
+	selectors, crashes := map[string][]guard.Guard{}, map[string]persistence.Set{}
+	for _, change := range e.crash.pathChanges {
+		pattern := getPattern(change.Path)
+		selectors[pattern] = append(selectors[pattern], guard.Guard(change.Selector))
 	}
-	e := &Evaluation{
-		Table: table, Passing: table.And(roots...), crash: &crash{history: newHistory(recorded.Trace), variables: added, table: table},
-		solver: table.NewSolver(), runBudget: explore.DefaultRunBudget,
-		workLimit: workPerRun * explore.DefaultRunBudget, solverBudget: explore.DefaultRunBudget * solverStepsPerRun,
-	}
-	if err := e.exploreRecovery(program); err != nil {
-		return nil, err
-	}
-	if _, err := e.exploreScope(scope{assumption: e.Passing, isCase: true, onlyLogsChanges: true}); err != nil {
-		return nil, err
+	for _, leaf := range e.Leaves {
+		if leaf.Limit != nil {
+			selectors[AnyPath] = append(selectors[AnyPath], leaf.Guard)
+		}
 	}
 	e.startSearch(searchStepsPerRun)
-	isCovered := map[[2]string]bool{}
-	var pairs []persistence.Set
-	for _, change := range e.crash.changes {
-		key, selector := [2]string{change.Site, numbered.GetShape(change.Call.Path)}, guard.Guard(change.Selector)
-		if change.Kind == changelog.Sync || isCovered[key] {
-			continue
-		}
-		if isCovered[key] = slices.ContainsFunc(pairs, func(pair persistence.Set) bool { return table.Evaluate(selector, pair) }); isCovered[key] {
-			continue
-		}
-		if pair, answer := e.findPair([]guard.Guard{selector}, guard.True); answer == guard.Satisfiable {
-			isCovered[key], pairs, crashes = true, append(pairs, pair), append(crashes, e.getFirstCrash(pair))
+	for _, pattern := range slices.Sorted(maps.Keys(selectors)) {
+		crash, answer := e.solvePassing(e.Table.And(failing, e.Table.Or(selectors[pattern]...)), e.solverBudget)
+		if answer != guard.Unsatisfiable {
+			crashes[pattern] = crash
 		}
 	}
-	return crashes, nil
+	return crashes
+}
+
+// ListChangingCrashes returns crashes of Passing, for a result of EvaluateChanges. For each call stack of restart and each path
+// that it changes, apart from its numbers, restart makes that change after one of them. It omits the changes beyond the budget.
+func (e *Evaluation) ListChangingCrashes() (crashes []persistence.Set) {
+	e.startSearch(searchStepsPerRun)
+	isCovered := map[[2]string]bool{}
+	for _, change := range e.crash.pathChanges {
+		key, selector := [2]string{change.Site, numbered.GetShape(change.Path)}, guard.Guard(change.Selector)
+		if isCovered[key] {
+			continue
+		}
+		if isCovered[key] = slices.ContainsFunc(crashes, func(crash persistence.Set) bool { return e.Table.Evaluate(selector, crash) }); isCovered[key] {
+			continue
+		}
+		if crash, answer := e.findPair([]guard.Guard{selector}, guard.True); answer == guard.Satisfiable {
+			isCovered[key], crashes = true, append(crashes, crash)
+		}
+	}
+	return crashes
 }

@@ -39,6 +39,7 @@ type crash struct {
 	needsSingleRanks  bool
 	hasDependentRanks bool
 	changes           []*changelog.Change
+	pathChanges       []changelog.PathChange
 	losses            []loss
 	lossIndexes       map[lossKey]int
 	stepCount         int
@@ -97,7 +98,14 @@ func (c *crash) countUsedVariables() variableCounts {
 func (c *crash) isExhausted() bool { return c.countUsedVariables().exceedsCounts(c.variableCounts) }
 
 func (c *crash) IsVoid() bool {
-	return c.isExhausted() || c.cases != nil || c.needsSingleRanks || c.onlyLogsChanges && c.changes != nil
+	return c.isExhausted() || c.cases != nil || c.needsSingleRanks || c.onlyLogsChanges
+}
+
+func (c *crash) AddPathChanges(changes []changelog.PathChange) {
+	for _, change := range changes {
+		change.Selector = task.Condition(c.table.And(c.selection, guard.Guard(change.Selector)))
+		c.pathChanges = append(c.pathChanges, change)
+	}
 }
 
 func (c *crash) AcceptsCases() bool { return !c.isCase }

@@ -63,7 +63,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 	}
 	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
 	limit := e.workLimit - e.Work
-	if s.isCase && e.Passing != guard.True {
+	if s.isCase && !s.onlyLogsChanges && e.Passing != guard.True {
 		limit = min(limit, failingCaseWorkPerRun*min(e.runBudget, 1<<32))
 	}
 	if e.WorkLimit > 0 {
@@ -93,6 +93,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		}
 		e.addResult(result, s.assumption)
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
+		e.crash.pathChanges = append(e.crash.pathChanges, c.pathChanges...)
 		if c.placed != nil {
 			e.crash.placed = c.placed
 		}

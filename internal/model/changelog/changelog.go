@@ -53,6 +53,14 @@ type Change struct {
 	IsExecuted, IsDurable, IsPersisted task.Condition
 }
 
+// PathChange is a successful call of restart that creates, removes, renames or writes Path.
+type PathChange struct {
+	// Site is the call stack, or empty after the second crash.
+	Path, Site string
+	// Selector holds in the crashes, or the pairs of crashes, after which restart makes the call.
+	Selector task.Condition
+}
+
 // Crash is any crash during or after a restart. It is the value of task.OverlayContext.GetOverlay before the restart's phase.
 type Crash interface {
 	// GetRanks returns the ranks that restart, or nil for all.
@@ -77,6 +85,8 @@ type Crash interface {
 	// ProposeCases precedes DecideChanges if restart continues from one of many positions. cases is nil, or a partition of the
 	// first crashes that nearly decides them all.
 	ProposeCases(cases []task.Condition)
+	// AddPathChanges receives the changes of the last restart that the evaluation has begun, also where that fails.
+	AddPathChanges(changes []PathChange)
 	// IsVoid reports whether the evaluation will be repeated: by cases, or with more variables than exist.
 	IsVoid() bool
 }

@@ -29,11 +29,17 @@ const (
 	MayBeDamaged Relation = "may be damaged"
 	// MayBeDamagedByRestart is MayBeDamaged for a file that the restart function changes, whether or not the check reaches it.
 	MayBeDamagedByRestart Relation = "may be damaged by restart"
+	// MayBeChangedByRestart adds no edge. It limits other rules to the crashes after which restart changes only such paths.
+	MayBeChangedByRestart Relation = "may be changed by restart"
 	// DoesNotFail has no Second. It excludes the executions in which a fault makes a First fail.
 	DoesNotFail Relation = "does not fail"
 )
 
 func (r Relation) hasSecond() bool { return r == Before || r == AtomicWith }
+
+func (r Relation) impliesRelation(other Relation) bool {
+	return r == other || r == MayBeDamagedByRestart && other == MayBeChangedByRestart
+}
 
 // The values of Operation.Phase. Without one, an operation is the persistence of a change, or a mark.
 const (
@@ -193,7 +199,7 @@ func ParsePrefix(text string) (a Assumption, rest string, err error) {
 	p := &parser{rest: text}
 	a.IsInRestart = p.skipKeywords(restartPrefix)
 	a.First = p.readOperation()
-	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged, DoesNotFail} {
+	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged, MayBeChangedByRestart, DoesNotFail} {
 		if a.Relation == "" && p.skipKeywords(string(relation)) {
 			a.Relation = relation
 		}

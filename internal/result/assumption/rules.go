@@ -55,7 +55,7 @@ func (r Rules) MatchText(text string) (indexes []int, isImplied bool) {
 		return nil, false
 	}
 	for index, rule := range r.assumptions {
-		if rule.IsInRestart == a.IsInRestart && rule.Relation == a.Relation &&
+		if rule.IsInRestart == a.IsInRestart && rule.Relation.impliesRelation(a.Relation) &&
 			rule.First.Phase == a.First.Phase && rule.Second.Phase == a.Second.Phase {
 			indexes = append(indexes, index)
 		}

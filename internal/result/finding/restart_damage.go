@@ -8,6 +8,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/assumption"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // AddRestartDamage returns the assumptions of found, with one for each of restartDamaged. damaged are the files that fail
@@ -25,13 +26,34 @@ func AddRestartDamage(t *trace.Trace, found report.Finding, damaged, restartDama
 	if !slices.ContainsFunc(damaged, isUnnamed) {
 		return found.Assumptions
 	}
-	// A witness has the damage of one rank and step, so a computed number stands for all.
-	names := parseConstantNames(sourcetext.ParseWorkload(t.Workload).ListReachableStrings("run", "restart"))
-	texts := slices.Clone(found.Assumptions)
+	texts, getPattern := slices.Clone(found.Assumptions), NewRulePatternFunction(t)
 	for _, file := range restartDamaged {
-		pattern := strings.ReplaceAll(assumption.EscapeLiteral(names.getPattern(file)), assumption.EscapeLiteral("*"), assumption.AnyNumber)
-		rule := assumption.Assumption{First: assumption.Operation{Call: "file", Path: pattern}, Relation: assumption.MayBeDamagedByRestart}
-		texts = append(texts, rule.String())
+		texts = append(texts, formatFileRule(getPattern(file), assumption.MayBeDamagedByRestart))
 	}
 	return sortDistinct(texts)
+}
+
+// HasRestart reports whether the script of t has a restart function.
+func HasRestart(t *trace.Trace) bool { return runsRestart(t, task.Application) }
+
+// NewRulePatternFunction returns a function that converts a path of the restart of t to the pattern of a rule.
+// A crash has the damage of one rank and step, so a computed number stands for all.
+func NewRulePatternFunction(t *trace.Trace) func(filePath string) string {
+	names := parseConstantNames(sourcetext.ParseWorkload(t.Workload).ListReachableStrings("run", "restart"))
+	return func(filePath string) string {
+		return strings.ReplaceAll(assumption.EscapeLiteral(names.getPattern(filePath)), assumption.EscapeLiteral("*"), assumption.AnyNumber)
+	}
+}
+
+// FormatRestartChanges returns the assumptions for patterns, which match the paths that restart changes in the states
+// of a finding. The empty pattern matches every path.
+func FormatRestartChanges(patterns ...string) (texts []string) {
+	for _, pattern := range patterns {
+		texts = append(texts, formatFileRule(pattern, assumption.MayBeChangedByRestart))
+	}
+	return sortDistinct(texts)
+}
+
+func formatFileRule(pattern string, relation assumption.Relation) string {
+	return assumption.Assumption{First: assumption.Operation{Call: "file", Path: pattern}, Relation: relation}.String()
 }

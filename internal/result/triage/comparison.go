@@ -168,7 +168,7 @@ func HasCause(summary report.Summary, finding report.Finding) bool {
 	rules := assumption.NewRules(finding.Assumptions...)
 	isShared := func(text string) bool {
 		indexes, _ := rules.MatchText(text)
-		return len(indexes) > 0
+		return len(indexes) > 0 && !strings.HasSuffix(text, string(assumption.MayBeChangedByRestart))
 	}
 	return slices.ContainsFunc(summary.Findings, func(other report.Finding) bool {
 		return other.ID == finding.ID || other.GetCauseID() == finding.GetCauseID() || hasSameTexts(finding, other) ||
