@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `check` of a script and `check` of its recorded trace give different counts
-# known-bug
 # Exits with 1 while the bug shows, with 0 if the product is right, and with 2 if the set-up or the control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
