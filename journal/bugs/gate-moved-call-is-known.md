@@ -6,8 +6,11 @@
 - **Fix:** the tracer stores hashes of the whole sequence of calls, stores and ranges. Two have the order of the tree of tasks, which is stable for dedicated tasks, shell
   commands and pools of equal jobs. One has the observed order, for a sequence that migrates between threads. A program is unchanged only if one of them is equal.
   Otherwise the orderings must prove `known`, as for any edit.
+  Each hash also has the kinds of the calls that other tasks have overtaken in the reruns, because a removed join changes no order of the first run (`clients/gate-passes-a-removed-join`).
 - **Argument:** each hash omits only what no order of calls depends on: data, the numbers in names, and the positions of appends. The distance to the previous call on a path replaces those numbers.
 - **Failed attempts:** the order of the first and the last call of each kind missed a move in a middle iteration. Sorted jobs would accept pools of unequal jobs, but
   `write, write, fsync` and `write, fsync, write` are then equal too.
+- **Still open:** a removed wait among calls whose kinds already race (`clients/gate-passes-a-removed-join-among-races`). And an unchanged program is `new` if its
+  orderings name the lines of other threads (`clients/unchanged-concurrent-program-is-new`). Ignoring those lines would also pass a new early line.
 - **Cost:** an unchanged program can be `new` if its unequal jobs, or its jobs in mid-course, migrate between threads, and its run also has other offsets or relations.
 - **Tests:** `clients/moved-call-of-concurrent-program-is-known`, `clients/gate-passes-moved-store-or-swapped-writes`, `TestCallOrdersDependOnlyOnTheProgram`, `TestCallOrdersShowAMoveInAMiddleIteration`.

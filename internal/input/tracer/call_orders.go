@@ -23,7 +23,7 @@ type orderedCall struct {
 	position []int
 }
 
-// hashCallOrders returns the Text of trace.CallOrders. Its first two hashes have the order of the program, which no schedule changes
+// hashCallOrders returns three hashes of the calls of log. Its first two have the order of the program, which no schedule changes
 // if tasks are dedicated or take equal jobs from a pool. Its third has the observed order, for a sequence that migrates between threads.
 // Only the first has the offsets of appends, which depend on the schedule and on the lengths of earlier data.
 func hashCallOrders(log *capture.Log, roots []string) string {
@@ -91,24 +91,43 @@ func listOrderedCalls(log *capture.Log, roots []string) (calls []orderedCall) {
 		return startPositions[task]
 	}
 	for _, step := range log.Steps {
-		start, operand := findStart(step.Task), ""
+		start := findStart(step.Task)
 		if !step.HasSucceeded || step.Op == capture.StartOp {
 			continue
 		}
-		for index, root := range roots {
-			if relativePath, isInside := capture.GetRelativePath(root, step.Path); isInside {
-				operand = strconv.Itoa(index) + relativePath
-			}
-		}
+		operand := getRootedPath(step.Path, roots)
 		path := operand
 		if queue := outputs[step.Task]; step.Op == trace.Mark && len(queue) > 0 {
 			operand, path, outputs[step.Task] = queue[0], "", queue[1:]
 		}
-		kind := fmt.Sprint(step.Op, " ", variableText.ReplaceAllLiteralString(operand, "*"))
-		calls = append(calls, orderedCall{kind, path, slices.Concat(start, []int{2*callCounts[step.Task] + 1})})
+		calls = append(calls, orderedCall{formatCallKind(step.Op, operand), path, slices.Concat(start, []int{2*callCounts[step.Task] + 1})})
 		callCounts[step.Task]++
 	}
 	return calls
+}
+
+// getRootedPath returns the index of the one of roots that has path, and the path below it. It is empty if there is none.
+func getRootedPath(path string, roots []string) (rooted string) {
+	for index, root := range roots {
+		if relativePath, isInside := capture.GetRelativePath(root, path); isInside {
+			rooted = strconv.Itoa(index) + relativePath
+		}
+	}
+	return rooted
+}
+
+func formatCallKind(op trace.Op, operand string) string {
+	return fmt.Sprint(op, " ", variableText.ReplaceAllLiteralString(operand, "*"))
+}
+
+// formatCallOrders returns the Text of trace.CallOrders. A removed wait changes no order of the baseline, but lets other tasks
+// overtake further calls in the reruns.
+func (r *recording) formatCallOrders() string {
+	hashes, kinds := strings.Fields(r.callOrders), slices.Compact(slices.Sorted(slices.Values(r.overtakenKinds)))
+	for index, hash := range hashes {
+		hashes[index] = digest.HashBytes(fmt.Appendf(nil, "%s %q", hash, kinds)).String()
+	}
+	return strings.Join(hashes, " ")
 }
 
 // hashKindOrder hashes label, and the kind of each call with the distance to the previous call on its path. That distance tells

@@ -286,7 +286,9 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 		isHeld[hold.StepIndex], t.isConcurrent = true, t.isConcurrent || !hold.IsAwaited
 		isTested[hold.StepIndex], t.isShortened[hold.StepIndex] = !hold.IsLate, hold.IsShortened && !hold.IsLate
 		if hold.ReorderedCount > 0 {
+			step := t.baseline.Steps[hold.StepIndex]
 			t.overtakenSteps = append(t.overtakenSteps, hold.StepIndex)
+			t.overtakenKinds = append(t.overtakenKinds, formatCallKind(step.Op, getRootedPath(step.Path, t.request.Roots)))
 		}
 		if hold.HasPendingTimeout && !hold.IsLate {
 			t.timedSteps = append(t.timedSteps, hold.StepIndex)

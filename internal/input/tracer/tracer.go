@@ -73,6 +73,8 @@ type recording struct {
 	coverage   []sdktrace.ScheduleCoverage
 	// callOrders is the result of hashCallOrders for the baseline.
 	callOrders string
+	// overtakenKinds has the result of formatCallKind for each held step that another task has overtaken.
+	overtakenKinds []string
 }
 
 // Record runs the command and returns the executions of its trace, which have no checker yet. It returns an error if
@@ -89,7 +91,7 @@ func Record(ctx context.Context, options Options) ([]*trace.Trace, error) {
 		traces[index].Execution = sdktrace.Execution{Index: index, Description: e.description}
 	}
 	if slices.ContainsFunc(r.coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound }) {
-		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.CallOrders, Text: r.callOrders})
+		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.CallOrders, Text: r.formatCallOrders()})
 	}
 	traces[0].Execution.Coverage = r.coverage
 	return traces, nil
