@@ -24,6 +24,8 @@ type sourceSet struct {
 	ledgerErrors []error
 	// intactMembers has the owner of each coordinator's ledger that is not being refilled.
 	intactMembers map[slotOccupant]bool
+	// earlierPositions has the end of each ledger of a format without an origin, by its owner.
+	earlierPositions map[slotOccupant]replication.Position
 	// emptiedCount is the number of the other coordinators' ledgers, each of which has replaced a lost one.
 	emptiedCount int
 	// rollbacks maps each directory to the result of ReadRollback.
@@ -38,7 +40,9 @@ type slotOccupant struct {
 }
 
 func readSources(config RestoreConfig) (*sourceSet, error) {
-	sources := &sourceSet{intactMembers: map[slotOccupant]bool{}, rollbacks: map[string]string{}}
+	sources := &sourceSet{
+		intactMembers: map[slotOccupant]bool{}, earlierPositions: map[slotOccupant]replication.Position{}, rollbacks: map[string]string{},
+	}
 	directories := slices.Clone(config.SourceDirectories)
 	if config.LedgerSource != "" && !slices.Contains(directories, config.LedgerSource) {
 		directories = append(directories, config.LedgerSource)
@@ -46,6 +50,12 @@ func readSources(config RestoreConfig) (*sourceSet, error) {
 	for _, directory := range directories {
 		if err := sources.addDirectory(directory, config.LedgerSource != ""); err != nil {
 			return nil, err
+		}
+	}
+	// A ledger without an origin may be partly refilled, unless no other is later.
+	for owner, position := range sources.earlierPositions {
+		if !slices.ContainsFunc(sources.ledgers, func(c LedgerCopy) bool { return c.Snapshot.Position.Compare(position) > 0 }) {
+			sources.intactMembers[owner] = true
 		}
 	}
 	return sources, nil
@@ -84,9 +94,13 @@ func (s *sourceSet) addDirectory(directory string, admitsOtherClusters bool) err
 		s.ledgerErrors = append(s.ledgerErrors, fmt.Errorf("%s: %w", directory, err))
 		return nil
 	}
-	if s.ledgers = append(s.ledgers, current); state.Origin != replication.Emptied && state.Slot < len(state.Members) { // A backup has no members.
+	s.ledgers = append(s.ledgers, current)
+	switch hasSlot := state.Slot < len(state.Members); {
+	case hasSlot && state.Origin != replication.Emptied:
 		s.intactMembers[slotOccupant{state.Slot, state.Members[state.Slot]}] = true
-	} else if state.Origin == replication.Emptied && (state.ClusterID != "" || len(state.Members) == 0) { // Earlier formats have no origin.
+	case hasSlot && state.ClusterID == "" && current.Snapshot.Position.Index > 0: // Earlier formats have no origin.
+		s.earlierPositions[slotOccupant{state.Slot, state.Members[state.Slot]}] = current.Snapshot.Position
+	case state.Origin == replication.Emptied: // That of a backup is Founding.
 		s.emptiedCount++
 	}
 	return nil
@@ -133,9 +147,10 @@ func (s *sourceSet) hasMajority() bool {
 // findLaterStore returns a blob directory that has recorded a later revision than selected has, or one of another history, or the
 // empty string. Only an input with a coordinator's ledger claims to be current: a backup is known to precede the stores.
 func (s *sourceSet) findLaterStore(selected LedgerCopy, content *ledger.Ledger) string {
+	claimsToBeCurrent := slices.ContainsFunc(s.ledgers, func(c LedgerCopy) bool { return len(c.Members) > 0 })
 	for _, directory := range s.blobDirectories {
 		revision, _ := blobstore.ReadRevision(directory) // An unreadable file proves nothing.
-		if len(s.intactMembers) > 0 && revision > selected.Snapshot.Position.Index ||
+		if claimsToBeCurrent && revision > selected.Snapshot.Position.Index ||
 			content.HasDivergedFrom(client.ReadObservation(directory, s.clusterID)) {
 			return directory
 		}

@@ -146,3 +146,49 @@ func TestUnrefilledLedgersCountAsLost(t *testing.T) {
 		}
 	}
 }
+
+// writeEarlierDirectory writes a ledger without a cluster ID and an origin, which ends at index.
+func writeEarlierDirectory(t *testing.T, slot int, index uint64) string {
+	t.Helper()
+	directory := t.TempDir()
+	disk, _, err := replication.OpenDisk(filepath.Join(directory, LedgerDirectoryName), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var snapshot replication.Snapshot
+	if index > 0 {
+		snapshot = replication.Snapshot{Position: replication.Position{Term: 1, Index: index}, Data: testutil.RequireValue(ledger.New().Capture()())(t)}
+	}
+	_, err = disk.Reset(slot, replication.NewFounders([]string{"a:1", "b:1", "c:1"}), snapshot, replication.Emptied)
+	if err := errors.Join(err, disk.ReleaseReserve(), disk.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}
+
+func TestRestoreJudgesTheLedgersOfEarlierFormats(t *testing.T) {
+	first, second, lagging := writeEarlierDirectory(t, 0, 9), writeEarlierDirectory(t, 1, 9), writeEarlierDirectory(t, 2, 5)
+	emptied, store := writeEarlierDirectory(t, 1, 0), filepath.Join(t.TempDir(), BlobDirectoryName)
+	testutil.RequireValue(blobstore.NewArchive(t.Context(), store, nil))(t)
+	if err := os.WriteFile(filepath.Join(store, "revision"), []byte("9"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	removed := filepath.Dir(store)
+	for name, test := range map[string]struct {
+		directories        []string
+		isLate, mayLackJob bool
+	}{
+		"all ledgers":                 {[]string{first, second, lagging, store}, false, false},
+		"lagging ledger and store":    {[]string{lagging, store}, true, false},
+		"two latest ledgers":          {[]string{first, second, removed}, false, false},
+		"one may be partly refilled":  {[]string{first, lagging, removed}, false, true},
+		"lagging and emptied ledgers": {[]string{lagging, emptied}, false, true},
+	} {
+		config := RestoreConfig{SourceDirectories: test.directories, OutputDirectory: filepath.Join(t.TempDir(), "restored")}
+		config.Authority = testutil.RequireValue(credentials.NewAuthority([]string{"d:1"}))(t)
+		summary := testutil.RequireValue(Restore(t.Context(), config))(t)
+		if (summary.LaterStore != "") != test.isLate || summary.MayLackJobs != test.mayLackJob {
+			t.Errorf("%s: the summary is %+v, expected a later store: %t, and MayLackJobs: %t", name, summary, test.isLate, test.mayLackJob)
+		}
+	}
+}
