@@ -6,6 +6,7 @@
 - **Fix:** every job with a selector judges one more race, on those servers. A failing baseline reports its findings.
 - **Then:** a bug of that layer that needs another schedule or placement still passed. Both orders of the ranks and all placements are now
   repeated on those servers.
-- **Still open:** the preemptions. With them, eight short scripts of two ranks passed with 2.3 times the races and up to twice the time; the suites were not run.
+- **Then:** a bug that needs a paused rank still passed. Those executions now get their preemptions too, for about twice the races
+  (`TestProductionServersAreJudgedWithAPausedRank`).
 - **Cost:** one more recording and exploration per order and placement. A Go program without `--executions` runs once, and so still omits the layer.
 - **Test:** `TestVerdictOfAChangedBuild`; case `builds/bug-in-the-production-server-has-no-finding`.

@@ -28,8 +28,7 @@ def check(io):
 	runCheck(t, exitFailed, "--skip-fix-tests", scriptPath)
 	targetPath := buildChangedTarget(t,
 		overlay.Edit{File: "stripefs/footprint.go", Old: `b.addAccess(instrument.UpdateAccess, directory.getVariable(listingVariable))`})
-	testutil.ExpectKnownBug(t, "only the recorded races test the footprints",
-		compareCheckStatus(t, exitFailed, "--target", targetPath, scriptPath))
+	runCheck(t, exitFailed, "--skip-fix-tests", "--target", targetPath, scriptPath)
 }
 
 func TestProductionServersAreJudgedWithAPausedRank(t *testing.T) {
@@ -52,8 +51,7 @@ def run(io, rank):
 			if in.Operation == opTrimChunk &&`,
 	})
 	runCheck(t, exitFailed, "--skip-fix-tests", "--target", targetPath, writeWorkload(t, fmt.Sprintf(source, 8)))
-	testutil.ExpectKnownBug(t, "the production servers run without preemptions",
-		compareCheckStatus(t, exitFailed, "--target", targetPath, writeWorkload(t, fmt.Sprintf(source, 7))))
+	runCheck(t, exitFailed, "--skip-fix-tests", "--target", targetPath, writeWorkload(t, fmt.Sprintf(source, 7)))
 }
 
 func TestRecordWhoseLastWriteNeverStartsPasses(t *testing.T) {

@@ -1,0 +1,239 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/instrument"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
+)
+
+// The search of schedules trusts that a request changes the response to a read only if their footprints conflict. The audit tests
+// that on the servers: it collects the reads of one execution, and in a repetition sends each of them again after every request to
+// its server. If a response changes without a conflict, all requests with those two kinds of footprints conflict from then on. That
+// only adds schedules, so a response that changes for a harmless reason costs time and no verdict.
+
+const (
+	// The audit covers the first auditedStepLimit steps, and the first auditedReadLimit distinct reads.
+	auditedStepLimit, auditedReadLimit = 1024, 128
+	// auditCostLimit bounds the bytes of its responses, each with auditRequestCost more.
+	auditCostLimit, auditRequestCost = 64 << 20, 8 << 10
+)
+
+// footprintShape is equal for the footprints that access the same kinds of variables in the same modes.
+type footprintShape uint64
+
+func computeShape(footprint instrument.Footprint) (shape footprintShape) {
+	for _, access := range footprint.Accesses {
+		bit := 3*(1+uint(access.Kind)%20) + uint(access.Mode)
+		if access.IsContent {
+			bit = uint(access.Mode)
+		}
+		shape |= 1 << bit
+	}
+	return shape
+}
+
+// missingConflict is a dependency that the footprints omit.
+type missingConflict struct {
+	read, change footprintShape
+	// isWithinObject limits it to requests that access a common object.
+	isWithinObject bool
+}
+
+// auditedRead is a request of a call that changes nothing.
+type auditedRead struct {
+	request wire.Request
+	// footprint and responseHash are those of the last repetition, if hasResponse.
+	footprint    instrument.Footprint
+	responseHash uint64
+	hasResponse  bool
+	// laterFootprints are those of the requests since then.
+	laterFootprints []instrument.Footprint
+}
+
+type footprintAudit struct {
+	describeRequest func(wire.Request, []byte) instrument.Footprint
+	reads           []*auditedRead
+	// isAbsent holds the objects that do not exist yet, or no longer. The responses about them reach no client.
+	isAbsent map[uint64]bool
+	// usedServers have had a request since the last repetition, which a lock delays.
+	usedServers     map[int]bool
+	lockCount, cost int
+	missing         []missingConflict
+}
+
+// auditFootprints adds the conflicts that the audit finds to the footprints of c. It precedes the first recording.
+func (c *ClassRecorder) auditFootprints(ctx context.Context) {
+	if c.job.RankCount < 2 {
+		return
+	}
+	audit := &footprintAudit{describeRequest: c.job.DescribeRequest, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{}}
+	if c.observeRequests(ctx, audit.collectRead); len(audit.reads) > 0 {
+		audit.lockCount = 0
+		c.observeRequests(ctx, audit.repeatReads)
+	}
+	if len(audit.missing) > 0 {
+		c.job.DescribeRequest = audit.describeWithConflicts
+	}
+}
+
+// observeRequests runs the first schedule, and calls observe after each response to a rank. The search reports any error of that run.
+func (c *ClassRecorder) observeRequests(ctx context.Context, observe func(*tracedRank, wire.Request, instrument.Footprint)) {
+	s := newStepper(c.job)
+	s.controller = schedule.NewController(schedule.Task{}, c.job.RankCount)
+	s.probe = &probe{auditedStepLimit, auditedStepLimit, func(_ *recorder, isReady []bool) { clear(isReady) }}
+	s.describeRequest = func(request wire.Request, response []byte) instrument.Footprint {
+		footprint := c.job.DescribeRequest(request, response)
+		observe(s.runningRank, request, footprint)
+		return footprint
+	}
+	_, _ = c.runPlan(ctx, plan{stepper: s})
+}
+
+// isInReadingCall reports whether the requests of rank belong to a read, or are those that a library makes outside its calls.
+func (t *tracedRank) isInReadingCall() bool {
+	call := t.getCurrentCall()
+	return call == trace.None || slices.Contains([]string{"open", "read", "checkpoint"}, t.recorder.trace.Calls[call].Name)
+}
+
+func hasChange(footprint instrument.Footprint) bool {
+	return slices.ContainsFunc(footprint.Accesses, func(access instrument.Access) bool { return access.Mode != instrument.ReadAccess })
+}
+
+func (a *footprintAudit) collectRead(rank *tracedRank, request wire.Request, footprint instrument.Footprint) {
+	if footprint.CreatedID != 0 {
+		a.isAbsent[footprint.CreatedID] = true
+	}
+	hasLock := a.lockCount != 0 || footprint.LockCount != 0
+	if a.lockCount += footprint.LockCount; hasLock || len(a.reads) == auditedReadLimit || !rank.isInReadingCall() || hasChange(footprint) {
+		return
+	}
+	isSame := func(read *auditedRead) bool {
+		return read.request.Server == request.Server && bytes.Equal(read.request.Message, request.Message)
+	}
+	if !slices.ContainsFunc(a.reads, isSame) {
+		a.reads = append(a.reads, &auditedRead{request: wire.Request{Server: request.Server, Message: bytes.Clone(request.Message)}, footprint: footprint})
+	}
+}
+
+func (a *footprintAudit) repeatReads(rank *tracedRank, request wire.Request, footprint instrument.Footprint) {
+	if a.cost > auditCostLimit {
+		return
+	}
+	delete(a.isAbsent, footprint.CreatedID)
+	for _, access := range footprint.Accesses {
+		if access.Mode == instrument.WriteAccess && !access.IsContent && access.Name == "" { // It may have removed the object.
+			a.isAbsent[access.ObjectID] = true
+		}
+	}
+	isChange := hasChange(footprint) || !rank.isInReadingCall()
+	for _, read := range a.reads {
+		if isChange && read.hasResponse {
+			read.laterFootprints = append(read.laterFootprints, footprint)
+		}
+	}
+	a.usedServers[request.Server] = a.usedServers[request.Server] || isChange
+	if a.lockCount += footprint.LockCount; a.lockCount != 0 {
+		return
+	}
+	for _, read := range a.reads {
+		isAbsent := slices.ContainsFunc(read.footprint.Accesses, func(access instrument.Access) bool { return a.isAbsent[access.ObjectID] })
+		if isAbsent {
+			read.hasResponse, read.laterFootprints = false, nil
+		} else if (a.usedServers[read.request.Server] || !read.hasResponse) && a.cost <= auditCostLimit {
+			a.repeatRead(rank.recorder, read)
+		}
+	}
+	clear(a.usedServers)
+}
+
+func (a *footprintAudit) repeatRead(r *recorder, read *auditedRead) {
+	r.taskCount++
+	input := stepInput{Kind: requestStep, Task: r.taskCount, Now: r.clock.now, Messages: [][]byte{bytes.Clone(read.request.Message)}}
+	output, err := r.endpoints[read.request.Server].runStep(input, new([]byte))
+	if err != nil || len(output.Actions) != 1 || output.Actions[0].Kind != endAction {
+		a.cost = math.MaxInt // The server waits for something that the recorder does not know.
+		return
+	}
+	response := output.Actions[0].Message
+	a.cost += auditRequestCost + len(response)
+	footprint, responseHash := a.describeRequest(read.request, response), xxh3.Hash(response)
+	// The ranges are ignored, because a response can change in ways that its client ignores, such as the length of a hole.
+	isDeclared := func(later instrument.Footprint) bool {
+		return changesVariableOf(later, footprint) || changesVariableOf(later, read.footprint)
+	}
+	if read.hasResponse && responseHash != read.responseHash && !slices.ContainsFunc(read.laterFootprints, isDeclared) {
+		a.addConflicts(read, footprint)
+	}
+	read.footprint, read.responseHash, read.hasResponse, read.laterFootprints = footprint, responseHash, true, nil
+}
+
+func changesVariableOf(change, read instrument.Footprint) bool {
+	return slices.ContainsFunc(change.Accesses, func(changed instrument.Access) bool {
+		return changed.Mode != instrument.ReadAccess &&
+			slices.ContainsFunc(read.Accesses, func(access instrument.Access) bool { return access.Variable == changed.Variable })
+	})
+}
+
+// addConflicts follows a change of the response to read, whose footprint is now current.
+func (a *footprintAudit) addConflicts(read *auditedRead, current instrument.Footprint) {
+	causes := read.laterFootprints
+	if slices.ContainsFunc(causes, hasChange) {
+		causes = slices.DeleteFunc(causes, func(later instrument.Footprint) bool { return !hasChange(later) })
+	}
+	for _, later := range causes {
+		for _, footprint := range []instrument.Footprint{read.footprint, current} {
+			objects := listObjects(footprint)
+			isWithinObject := slices.ContainsFunc(listObjects(later), func(id uint64) bool { return slices.Contains(objects, id) })
+			if added := (missingConflict{computeShape(footprint), computeShape(later), isWithinObject}); !slices.Contains(a.missing, added) {
+				a.missing = append(a.missing, added)
+			}
+		}
+	}
+}
+
+// noObjectID is the ObjectID of the variables that belong to no file or directory.
+const noObjectID = math.MaxUint64
+
+func listObjects(footprint instrument.Footprint) []uint64 {
+	objects := map[uint64]bool{}
+	for _, access := range footprint.Accesses {
+		objects[access.ObjectID] = true
+	}
+	delete(objects, noObjectID)
+	return slices.Sorted(maps.Keys(objects))
+}
+
+// describeWithConflicts is describeRequest with a further variable for each element of a.missing.
+func (a *footprintAudit) describeWithConflicts(request wire.Request, response []byte) instrument.Footprint {
+	footprint := a.describeRequest(request, response)
+	shape, objects := computeShape(footprint), listObjects(footprint)
+	for index, conflict := range a.missing {
+		ids := objects
+		if !conflict.isWithinObject {
+			ids = []uint64{noObjectID}
+		}
+		mode := instrument.ReadAccess
+		switch {
+		case shape == conflict.change && conflict.change == conflict.read:
+			mode = instrument.WriteAccess
+		case shape == conflict.change:
+			mode = instrument.UpdateAccess
+		case shape != conflict.read:
+			continue
+		}
+		for _, id := range ids {
+			variable := instrument.Variable{ObjectID: id, Kind: index, Name: "/missing conflict"}
+			footprint.Accesses = append(footprint.Accesses, instrument.Access{Variable: variable, Mode: mode, End: math.MaxInt64})
+		}
+	}
+	return footprint
+}
