@@ -113,6 +113,6 @@ only the successful `fsync`, because its disk drops no pages.
 | `move-lock-without-holder` | a rank is killed in a move of a directory, and the move of another one times out | a survivor's `ETIMEDOUT` is no finding, and the next job's listing completed the move before it needed the lock. A script with the scenario passed too | found, because the next job first moves a new directory |
 | `chained-mirror.failover-at-first-offset` | an unaligned read of two stripes fails over, and returns other bytes | the oracle reads one sector at a time without each server | found by `copy-what-was-read`, as a failed `check` after a read error |
 | `expired-write-not-discarded` | a rank is killed between its data and its size. Another sees the old size, writes beyond it, and reads the killed rank's bytes in the hole | the contract lets a failed write take effect, and ignores the size that was seen. A script with the scenario passes too | found by `hole-after-a-write`, whose `check` requires zeros once a failed barrier and the size have shown that the write is lost |
-| `chained-mirror.range-sync-not-mirrored` | `SyncRange`, a power loss, and the loss of the primary | no script can make a synchronous write | open |
+| `chained-mirror.range-sync-not-mirrored` | `SyncRange`, a power loss, and the loss of the primary | no script can make a synchronous write | found by the scenario `sync-range-lost-server` |
 
 The four extensions were written for their misses, so 19 of 20 is not an independent score. The five designs ran before them.

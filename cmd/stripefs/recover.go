@@ -26,14 +26,8 @@ func newRecoverCommand() *cobra.Command {
 				defer local.Close()
 				disks[server] = local
 			}
-			steps := []func([]disk.Disk) error{stripefs.CheckDiskAges, stripefs.Recover, stripefs.AcceptDisks}
-			if acceptsEarlierCopy {
-				steps[0] = stripefs.PrepareAcceptance
-			}
-			for _, runStep := range steps {
-				if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {
-					return fmt.Errorf("recover %s: %w", arguments[0], err)
-				}
+			if err := stripefs.RecoverCluster(disks, acceptsEarlierCopy); err != nil {
+				return fmt.Errorf("recover %s: %w", arguments[0], err)
 			}
 			return nil
 		},

@@ -78,6 +78,15 @@ func RecordRestart[F ClusterStarter]( //nolint:revive // It is the counterpart o
 	return recorder.RecordRestart(ctx, servers, disks, start, job)
 }
 
+// TraceDisks passes disks to function, and returns the changes and syncs that it makes, as events of a trace's setup.
+func TraceDisks(disks []disk.Disk, function func([]disk.Disk) error) (events []trace.Event, err error) {
+	calls, err := recorder.TraceDisks(disks, function)
+	for _, call := range calls {
+		events = append(events, call.Event)
+	}
+	return events, err
+}
+
 // RunUntraced runs job in real time against the untraced servers at addresses. The ranks run in
 // parallel, each with its own connections, and job.Seed is ignored.
 func RunUntraced(ctx context.Context, key *wire.Key, addresses []string, job Job) error {

@@ -115,6 +115,9 @@ func (h *history) newSupersederFinder(c *content, isRelevant func(*update) bool)
 // first such update is durable whenever a later one is.
 func (h *history) findDataSuperseders(c *content, earlier *update, laterUpdates []*update) condition {
 	var conditions []condition
+	if absence := h.findAbsence(c, earlier); absence.isPossible() {
+		conditions = append(conditions, absence)
+	}
 	isRankDone := map[int32]bool{}
 	for _, later := range laterUpdates {
 		if isRankDone[later.call.Rank] || h.isSkippedBySyncs(later) || !h.precedesUpdate(earlier, later) {

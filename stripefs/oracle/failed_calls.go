@@ -34,6 +34,8 @@ type callResolver struct {
 	isDirectory map[uint64]bool
 	// firstUses has the first call that has seen each object which no successful call has created.
 	firstUses []objectUse
+	// absentWrite is nil unless splitKilledWrite has found one.
+	absentWrite *absentWrite
 }
 
 type objectUse struct {
@@ -72,6 +74,7 @@ func (h *history) resolveFailedCalls(rootID uint64, addsUndoneCalls bool) {
 	for _, index := range pending {
 		r.resolveCall(index)
 	}
+	r.splitKilledWrite()
 	h.trace, h.faults = r.buildTrace(), r
 }
 

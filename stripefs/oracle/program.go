@@ -52,7 +52,9 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		return task.Program{}, err
 	}
 	directories, recoveryScenarios := h.indexCheckpoints(), []task.Scenario{h.buildRecoveryScenario()}
-	commitScenarios := slices.Concat(h.buildFileScenarios(), h.buildStartupScenarios(), h.buildCheckpointScenarios(directories))
+	commitScenarios := slices.Concat(
+		h.buildFileScenarios(), h.buildStartupScenarios(), h.buildSyncRangeScenarios(), h.buildCheckpointScenarios(directories),
+	)
 	if selected != commitContract {
 		promised, err := buildHistory(t, commitContract)
 		if err != nil {
@@ -69,6 +71,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		Recovery: stripefs.GetRecoveryProgram().Recovery,
 		Oracle: slices.Concat(
 			h.buildFileSystemPhases(),
+			h.buildResolutionPhases(),
 			h.buildCheckpointPhases(directories),
 			application.Oracle,
 			[]task.Phase{h.buildNewFilePhase()},

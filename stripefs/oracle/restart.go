@@ -121,6 +121,10 @@ type restartedCluster struct {
 	failedCallSite record.Site
 	// limitsWaits applies scenarioWaitLimit.
 	limitsWaits bool
+	// hasProductionServers selects recordProductionJob.
+	hasProductionServers bool
+	// model, unless nil, gets the end of each call.
+	model *sequentialModel
 }
 
 // wrapDisks returns the disks for the servers.
@@ -134,6 +138,9 @@ func (c *restartedCluster) wrapDisks() []disk.Disk {
 
 // recordJob starts the servers, and records job on them.
 func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
+	if c.hasProductionServers {
+		return c.recordProductionJob(job)
+	}
 	return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), c.startServer, job)
 }
 
@@ -230,6 +237,9 @@ func (r *errorLoggingRank) EndCall(details record.Call, isSuccessful bool) {
 		r.cluster.failedCallSite = cmp.Or(r.cluster.failedCallSite, r.lastSite)
 	} else if changesObject(&details) {
 		r.waitCount = 0
+	}
+	if r.cluster.model != nil {
+		r.cluster.model.addCall(&details, isSuccessful)
 	}
 	r.lastSite = record.Site{}
 	r.Rank.EndCall(details, isSuccessful)

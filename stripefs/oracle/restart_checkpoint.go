@@ -35,6 +35,7 @@ type checkpointRestart struct {
 	// then promises no earlier step, so the only requirement is that it can save again.
 	followsAbandonedStep bool
 	retention            declaredRetention
+	saves                scenarioSaves
 	// isOldFile reports whether the file with an ID has been created before the scenario.
 	isOldFile func(id uint64) bool
 }
@@ -222,6 +223,7 @@ func (r *checkpointRestart) saveData(session *stripefs.Session, number int64, ke
 	session.SetCallAmender(func(call *record.Call) {
 		amendOptions(call)
 		r.retention.addCall(number, call)
+		r.saves.addCall(number, session.GetRank(), call)
 	})
 	err := checkpoint.Save(session, data, options)
 	if err == nil {
@@ -274,7 +276,11 @@ func (r *checkpointRestart) saveLater(session *stripefs.Session) error {
 	if session.GetRank() != 0 {
 		return nil
 	}
-	return cmp.Or(r.checkPruning(session, keep), r.checkDeclaredKeep())
+	extentErr := r.checkListedExtents(session.GetClient()) // The tests for pruning remove files.
+	if err := cmp.Or(r.checkPruning(session, keep), r.checkDeclaredKeep(), extentErr); err != nil {
+		return err
+	}
+	return r.checkLeftovers(session, last.number+1)
 }
 
 func (r *checkpointRestart) checkPruning(session *stripefs.Session, keep int) error {

@@ -16,7 +16,7 @@ import (
 func (h *history) buildRestartSaveScenario(loaded *workload.Script) task.Scenario {
 	directories := h.indexCheckpoints()
 	run := func(recovered task.Restart) (*trace.Trace, error) {
-		client := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: recovered}}
+		client := &checkedClient{restartedCluster: &restartedCluster{history: h, Restart: recovered, hasProductionServers: true}}
 		oldSteps := map[string][]trace.Call{}
 		t, err := client.recordScriptCalls(loaded, func() error {
 			for directoryPath, directory := range directories {

@@ -85,16 +85,7 @@ func (h *history) buildScriptScenario(
 	}
 	buildRun := func(placement record.RestartPlacement) func(task.Restart) (*trace.Trace, error) {
 		return func(recovered task.Restart) (*trace.Trace, error) {
-			var checksums []trace.Checksum
-			job := record.Job{RankCount: 1, RestartPlacement: placement, Run: func(rank record.Rank) error {
-				err := workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums)
-				return attributeToScript(describeRestartError(err), restart.Function)
-			}}
-			t, err := (&restartedCluster{history: h, Restart: recovered}).recordJob(job)
-			if err == nil {
-				t.Workload, t.Checksums = h.trace.Workload, checksums
-			}
-			return t, err
+			return (&restartedCluster{history: h, Restart: recovered}).recordScriptRestart(restart, placement)
 		}
 	}
 	return oracle, task.Scenario{
@@ -114,6 +105,29 @@ func (h *history) buildScriptScenario(
 			return oracle, nil
 		},
 	}
+}
+
+func (c *restartedCluster) recordScriptRestart(restart check.Restart, placement record.RestartPlacement) (*trace.Trace, error) {
+	var checksums []trace.Checksum
+	t, err := c.recordJob(record.Job{RankCount: 1, RestartPlacement: placement, Run: func(rank record.Rank) error {
+		err := workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums)
+		return attributeToScript(describeRestartError(err), restart.Function)
+	}})
+	if err == nil {
+		t.Workload, t.Checksums = c.trace.Workload, checksums
+	}
+	return t, err
+}
+
+// buildDeviationScenario returns scenario, which is that of buildScriptScenario for all ranks, on the production servers.
+func (h *history) buildDeviationScenario(loaded *workload.Script, scenario task.Scenario) task.Scenario {
+	scenario.Name, scenario.ListPlacements = "restart-production", nil
+	scenario.IsScriptRestart, scenario.FollowsDeviation = false, true
+	scenario.Run = func(recovered task.Restart) (*trace.Trace, error) {
+		cluster := &restartedCluster{history: h, Restart: recovered, hasProductionServers: true}
+		return cluster.recordScriptRestart(h.describeRestart(loaded), record.RestartPlacement{})
+	}
+	return scenario
 }
 
 // attributeToScript gives a failure in err the site of function, unless it has one.

@@ -34,6 +34,7 @@ func (h *history) buildStartupScenarios() []task.Scenario {
 		h.buildKillScenario("kill"),
 		killFirstStart,
 		{Name: "wrong-disk", Layer: task.Filesystem, Run: swapped.checkWrongDisks, IgnoresFiles: true, SharedKey: swapKey},
+		{Name: "processes", Layer: task.Filesystem, Run: start.checkProcesses, IgnoresFiles: true, SharedKey: "no input"},
 	}
 }
 

@@ -52,10 +52,27 @@ func (r liveReader) readFromFile(callName, path string, read func(stripefs.Entry
 func (r liveReader) GetSize(path string) (starlark.Value, error) {
 	var size int64
 	err := r.readFromFile("size", path, func(file stripefs.Entry) (err error) {
-		size, err = r.client.GetSize(file)
+		size, err = r.observeSize(path, file)
 		return err
 	})
 	return starlark.MakeInt64(size), err
+}
+
+// SizeObservationCall is the name of the traced call that holds a result of io.size in Offset, or has no FileID after an error.
+// Only an execution that has killed a rank in a write has it.
+const SizeObservationCall = "observe_size"
+
+func (r liveReader) observeSize(path string, file stripefs.Entry) (size int64, err error) {
+	if record.FollowsKilledWrite(r.rank) {
+		r.rank.BeginCall(SizeObservationCall, getCallSite(r.thread))
+		details := record.Call{Name: SizeObservationCall, Path: path}
+		defer func() { r.rank.EndCall(details, true) }()
+		if size, err = r.client.GetSize(file); err == nil {
+			details.FileID, details.Offset = uint64(file.ID), size
+		}
+		return size, err
+	}
+	return r.client.GetSize(file)
 }
 
 func (r liveReader) ListDirectory(path string) (starlark.Value, error) {

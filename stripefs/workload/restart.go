@@ -39,6 +39,10 @@ func RunRestart(
 func RunObservedRestart(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, observeRefusal func(string),
 ) error {
+	return runRestartWith(starlark.StringDict{"attempt": newObservedAttempt(observeRefusal)}, function, argumentLists, session, view, nil)
+}
+
+func newObservedAttempt(observeRefusal func(string)) *starlark.Builtin {
 	attempt := func(thread *starlark.Thread, builtin *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 		result, err := callAttempt(thread, builtin, positional, keywords)
 		if text, isRefused := result.(starlark.String); isRefused {
@@ -46,7 +50,7 @@ func RunObservedRestart(
 		}
 		return result, err
 	}
-	return runRestartWith(starlark.StringDict{"attempt": starlark.NewBuiltin("attempt", attempt)}, function, argumentLists, session, view, nil)
+	return starlark.NewBuiltin("attempt", attempt)
 }
 
 // runRestartWith is RunRestart with replacements for some methods of io.
@@ -54,13 +58,20 @@ func runRestartWith(
 	replacements starlark.StringDict,
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
 ) error {
-	state := new(jobState)
 	live := liveReader{client: session.GetClient()}
 	var reader restartReader = live
 	if view != nil {
 		reader = viewReader{live, *view}
 	}
-	methods := newSessionMethods(nil, session, state, nil)
+	return runRestartOnReader(reader, replacements, function, argumentLists, session, view, checksums)
+}
+
+// runRestartOnReader is runRestartWith, and serves the reads by path from reader.
+func runRestartOnReader(
+	reader restartReader, replacements starlark.StringDict,
+	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+) error {
+	methods := newSessionMethods(nil, session, new(jobState), nil)
 	delete(methods, "barrier")
 	delete(methods, "mark")
 	maps.Copy(methods, script.NewReadMethods(func(*starlark.Thread) script.Reader { return reader }))
@@ -274,7 +285,12 @@ func callHolds(reader restartReader, arguments script.Arguments) (starlark.Value
 }
 
 func (r liveReader) holdsData(path string, offset int64, expected string) (bool, error) {
-	data, err := r.ReadFile(path, offset, int64(len(expected)))
+	return compareFileData(r, path, offset, expected)
+}
+
+// compareFileData is io.holds on reader.
+func compareFileData(reader script.Reader, path string, offset int64, expected string) (bool, error) {
+	data, err := reader.ReadFile(path, offset, int64(len(expected)))
 	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
 		return false, nil
 	}

@@ -185,7 +185,7 @@ var laterFaultBugs = []mutants.Mutant{
 		Name: "expired-write-not-discarded", Description: "the hole of a write shows the bytes that a killed rank has left beyond the size",
 		Edits:    []overlay.Edit{{File: "stripefs/write_lease.go", Function: "checkLeases", Old: "status = leaseExpiredStatus"}},
 		Workload: "faults-killed-ranks-hole-after-a-write",
-		Expected: "application", Title: "check failed if a rank is killed",
+		Expected: mutants.FilesystemFinding, Title: "foreign data if a rank is killed in write",
 	},
 	{
 		Name: "move-lock-without-holder", Description: "after a rank is killed in a move of a directory, the move of any other one times out",

@@ -19,7 +19,7 @@ var runsQuickSuite = flag.Bool("quick-suite", false, "run the quick suite on eac
 func TestFaultEditsApply(t *testing.T) {
 	t.Parallel()
 	moduleRoot := testutil.RequireValue(overlay.FindModuleRoot(t.Context()))(t)
-	for _, build := range append(ListFaultBuilds(), missedFaultBugs...) {
+	for _, build := range append(ListFaultBuilds(), syncRangeBugs...) {
 		if _, err := overlay.ApplyEdits(moduleRoot, build.Edits); err != nil {
 			t.Errorf("%s: %v", build.Name, err)
 		}

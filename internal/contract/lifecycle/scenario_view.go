@@ -22,6 +22,10 @@ type scenarioView struct {
 
 // selectRanks returns scenario for ranks, or for all ranks if that is nil.
 func (r *Runner) selectRanks(scenario *task.Scenario, ranks []int) *scenarioView {
+	if scenario.FollowsDeviation { // Its failures are those of the script.
+		scenario = new(*scenario)
+		scenario.IsScriptRestart = true
+	}
 	if ranks == nil || r.program.SelectRanks == nil {
 		return &scenarioView{Scenario: scenario, oracle: listApplicationPhases(r.program.Oracle), isIndependent: func() bool { return true }}
 	}

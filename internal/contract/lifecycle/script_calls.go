@@ -20,6 +20,8 @@ const (
 	scriptCallSizeLimit = 400_000
 	// Up to scriptExplorationLimit runs of at most exploredNodeLimit nodes get all their second crashes.
 	scriptExplorationLimit, exploredNodeLimit = 16, 20_000
+	// deviationCostLimit is the search.deviationCost after which judgeDeviation searches for no further failure.
+	deviationCostLimit = 20_000_000
 )
 
 // listKillEvents returns the ends of the client calls that change a disk, or a part of them that is evenly spread.
@@ -39,17 +41,21 @@ func listKillEvents(t *trace.Trace) (selected []int32) {
 	return selected
 }
 
-// runScriptCalls runs each such scenario after candidates, and after the kills of listKillEvents. Those of the file system's layer
-// test the model on which the classes run restart, so they run only if usesModel.
-func (s *search) runScriptCalls(candidates []persistence.Set, usesModel bool) {
+// runScriptCalls runs each such scenario after candidates, and after the kills of listKillEvents.
+func (s *search) runScriptCalls(candidates []persistence.Set) {
 	if s.isFurtherExecution() || s.graph.Trace.Workload.TestsOnlyApplication {
 		return
 	}
 	for index := range s.program.Scenarios {
-		if scenario := &s.program.Scenarios[index]; hasCallOracle(scenario) && (usesModel || scenario.Layer != task.Filesystem) {
+		if scenario := &s.program.Scenarios[index]; hasCallOracle(scenario) {
 			s.runScriptScenario(s.selectRanks(scenario, nil), candidates)
 		}
 	}
+}
+
+// runsScript reports whether scenario calls the script's restart. It then has no representatives.
+func runsScript(scenario *task.Scenario) bool {
+	return scenario.IsScriptRestart || scenario.MakesScriptCalls || scenario.FollowsDeviation
 }
 
 func hasCallOracle(scenario *task.Scenario) bool {
@@ -78,6 +84,7 @@ func (s *search) runScriptScenario(scenario *scenarioView, candidates []persiste
 		second, hasFailure := s.judgeScriptCalls(crash, scenario)
 		if scenario.Layer == task.Filesystem {
 			s.judgeRestartResult(crash)
+			s.judgeDeviation(crash, second)
 		}
 		if totalSize += s.initialSize + int64(crash.CountNodes()); second == nil {
 			continue
@@ -140,6 +147,43 @@ func (s *search) judgeRestartResult(crash persistence.Set) {
 	}
 }
 
+// judgeDeviation evaluates the second crashes of the real restart after crash, if second has task.DeviationLabel. The model is then
+// wrong for an unknown set of first crashes, so crash is unexplorable unless it fails. second may be nil.
+func (s *search) judgeDeviation(crash persistence.Set, second *secondTrace) {
+	isDeviation := func(event trace.Event) bool { return event.Op == trace.Mark && event.Name == task.DeviationLabel }
+	index := slices.IndexFunc(s.program.Scenarios, func(scenario task.Scenario) bool { return scenario.FollowsDeviation })
+	if second == nil || index < 0 || s.hasFailedRestart || !slices.ContainsFunc(second.graph.Trace.Events, isDeviation) ||
+		!s.table.Evaluate(s.passing, crash) {
+		return
+	}
+	scenario := s.selectRanks(&s.program.Scenarios[index], nil)
+	for _, first := range slices.CompactFunc([]persistence.Set{extendCut(s.graph, crash), crash}, slices.Equal) {
+		if s.deviationCost > deviationCostLimit || !s.table.Evaluate(s.passing, first) {
+			continue
+		}
+		cost := s.explorationCost
+		recorded, hasFailure := s.restartAfter(first, scenario)
+		if s.deviationCost += s.explorationCost - cost; hasFailure {
+			s.hasFailedRestart = recorded == nil
+			return
+		}
+	}
+	limit := task.LimitError{Reason: "a call of restart has another outcome on the build than on the model", Source: scenario.Name}
+	s.addLimit(limit, s.table.NewSingleton(crash))
+}
+
+// extendCut returns the crash with the image of crash and the largest cut, which has reached the most marks.
+func extendCut(graph *persistence.Graph, crash persistence.Set) persistence.Set {
+	extended := slices.Clone(crash)
+	isMissing := func(node persistence.Node) bool { return !extended.Contains(node) }
+	for event := range int32(len(graph.Trace.Events)) { // The events are in topological order.
+		if node := graph.GetEventNode(event); !slices.ContainsFunc(graph.GetPredecessors(node), isMissing) {
+			extended.Add(node)
+		}
+	}
+	return extended
+}
+
 // listCodePaths returns each line of a server that changes or syncs a disk in s, with the lines of its client calls. Above the
 // file system's layer, it returns only the lines of a library's calls.
 func (s *secondTrace) listCodePaths() (paths []string) {
@@ -161,10 +205,15 @@ func (s *secondTrace) listCodePaths() (paths []string) {
 
 // searchScriptCalls is runScriptCalls for one crash.
 func (s *search) searchScriptCalls(crash persistence.Set) {
+	var seconds []*secondTrace
 	for index := range s.program.Scenarios {
 		if scenario := &s.program.Scenarios[index]; hasCallOracle(scenario) && s.err == nil {
-			s.judgeScriptCalls(crash, s.selectRanks(scenario, nil))
+			second, _ := s.judgeScriptCalls(crash, s.selectRanks(scenario, nil))
+			seconds = append(seconds, second)
 		}
 	}
 	s.judgeRestartResult(crash)
+	for _, second := range seconds {
+		s.judgeDeviation(crash, second)
+	}
 }

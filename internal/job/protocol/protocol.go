@@ -99,8 +99,6 @@ type ApplicationVerdict struct {
 type LifecycleRequest struct {
 	// ScriptCallCrash, unless nil, makes the search only judge the calls of the script's restart after that crash.
 	ScriptCallCrash persistence.Set
-	// RestartsEveryImage means that the job runs the script's restart on the build after each first crash, and not on a model.
-	RestartsEveryImage bool
 	// FailedLayer is the lowest layer in which a first crash fails, or empty.
 	FailedLayer task.Layer
 	// Findings are those of the first crashes, and the roots of Rejected are the pairs that do not pass.

@@ -2,7 +2,6 @@
 # Bug: a build whose `stripefs serve` servers break the calls of `restart` is PASSED
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 # requires: go patch
-# known-bug
 export NO_COLOR=1 CGO_ENABLED=0
 input_directory=$(cd "$(dirname "$0")" && pwd)
 finish_test() { echo "$2"; exit "$1"; }
