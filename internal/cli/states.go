@@ -17,6 +17,7 @@ import (
 	"lakemoor.example/crashcut/internal/count/listing"
 	"lakemoor.example/crashcut/internal/count/tally"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -184,10 +185,6 @@ func (c *statesCommand) addTarget(hash digest.Hash) error {
 
 // listJob lists a job whose trace and artifacts are among the blobs of c.host.
 func (c *statesCommand) listJob(current api.Job) error {
-	if kinds, _ := faults.ParseKinds(current.Spec.Options.Faults); len(kinds) > 0 {
-		const format = "%s: the executions of --faults are not stored, so their states cannot be listed; use the witnesses of its findings"
-		return fmt.Errorf(format, render.EscapeText(current.Report.Name))
-	}
 	tracePath, err := c.host.GetBlobPath(c.Context(), current.Spec.Trace)
 	if err != nil {
 		return err
@@ -201,7 +198,12 @@ func (c *statesCommand) listJob(current api.Job) error {
 		return err
 	}
 	listed := listing.Job{Summary: current.Report.Summary, IsExplicit: engine == analysis.ExplicitEngine}
-	if listed.IsExplicit {
+	faultKinds, _ := faults.ParseKinds(current.Spec.Options.Faults)
+	if listed.IsExplicit && len(faultKinds) > 0 {
+		const format = "%s: the class engine has judged its faults, so its states cannot be listed with --engine explicit; use --engine classes"
+		return fmt.Errorf(format, render.EscapeText(current.Report.Name))
+	}
+	if listed.IsExplicit || len(faultKinds) > 0 {
 		if err := c.addTarget(current.Spec.Target); err != nil {
 			return err
 		}
@@ -217,6 +219,12 @@ func (c *statesCommand) listJob(current api.Job) error {
 			err = listed.AddExecution(c.Context(), spec, opened)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if len(faultKinds) > 0 {
+		fmt.Fprintln(c.ErrOrStderr(), "crashcut: repeating the job's faults on this machine to number their states")
+		if err := c.addFaultExecutions(&listed, current.Spec, environment); err != nil {
 			return err
 		}
 	}
@@ -245,8 +253,21 @@ func (c *statesCommand) listJob(current api.Job) error {
 				Witness string `json:"witness,omitempty"`
 			}{entry, witnessPath})
 		}
-		return c.printEntry(c.OutOrStdout(), listed.Executions[entry.Crash.Execution].Graph.Trace, entry, witnessPath)
+		return c.printEntry(c.OutOrStdout(), entry.Execution.Graph.Trace, entry, witnessPath)
 	})
+}
+
+func (c *statesCommand) addFaultExecutions(listed *listing.Job, spec job.Spec, environment job.Environment) error {
+	executions, hasFailedBaseline, err := analysis.RepeatFaultExecutions(c.Context(), spec, environment)
+	if hasFailedBaseline {
+		listed.OmittedCount = 1
+	}
+	for _, execution := range executions {
+		if err == nil {
+			err = listed.AddSeparateExecution(c.Context(), execution.Spec, environment, execution.Artifacts)
+		}
+	}
+	return err
 }
 
 // writeWitness returns the path of the entry's witness file, or "" without --witness-directory.
@@ -256,6 +277,13 @@ func (c *statesCommand) writeWitness(current api.Job, entry listing.Entry, trace
 	}
 	if err := os.MkdirAll(c.witnessDirectory, 0o755); err != nil {
 		return "", err
+	}
+	if entry.Execution.IsSeparate {
+		var err error
+		current.Spec.Trace = entry.Execution.Spec.Trace
+		if tracePath, err = entry.Execution.Environment.GetBlobPath(c.Context(), current.Spec.Trace); err != nil {
+			return "", err
+		}
 	}
 	// The orderings and the damage of a reported finding describe its own witness, not this state.
 	finding := report.Finding{Crash: &entry.Crash}

@@ -38,6 +38,10 @@ type Entry struct {
 	Reason    string        `json:"reason,omitempty"`
 	Source    string        `json:"source,omitempty"`
 	Crash     report.Crash  `json:"crash"`
+	// Fault describes the fault of the execution, if it has one. Crash then refers to that execution alone.
+	Fault string `json:"fault,omitempty"`
+	// Execution is the one that has the state.
+	Execution Execution `json:"-"`
 }
 
 // maxNameDigitCount is the number of digits of an index up to which a name holds them all.
@@ -58,6 +62,8 @@ type Job struct {
 	IsExplicit bool
 	// Executions are listed one after another.
 	Executions []Execution
+	// OmittedCount is the number of unexplorable states of Summary that stand for omitted executions, and cannot be listed.
+	OmittedCount int64
 	// catalogs holds one per execution, after RepeatTally.
 	catalogs []*tally.Catalog
 }
@@ -68,6 +74,9 @@ type Execution struct {
 	Graph *persistence.Graph
 	// Environment provides the artifacts and, for the explicit engine, the trace and the target.
 	Environment job.Environment
+	// IsSeparate means that Spec.Trace is no part of the trace of the job, and that Artifacts replaces those of the job.
+	IsSeparate bool
+	Artifacts  map[string]string
 }
 
 // slowSubproblemCount is the size of a tally that takes seconds to repeat.
@@ -111,8 +120,18 @@ func (j *Job) AddExecution(ctx context.Context, spec job.Spec, environment job.E
 		readGraph = persistence.ReadGraph
 	}
 	graph, err := readGraph(tracePath)
-	j.Executions = append(j.Executions, Execution{spec, graph, environment})
+	j.Executions = append(j.Executions, Execution{Spec: spec, Graph: graph, Environment: environment})
 	return err
+}
+
+// AddSeparateExecution is AddExecution for an execution with a trace and artifacts of its own.
+func (j *Job) AddSeparateExecution(ctx context.Context, spec job.Spec, environment job.Environment, artifacts map[string]string) error {
+	if err := j.AddExecution(ctx, spec, environment); err != nil {
+		return err
+	}
+	added := &j.Executions[len(j.Executions)-1]
+	added.IsSeparate, added.Artifacts = true, artifacts
+	return nil
 }
 
 // IsSlow reports whether List takes seconds or more before its first entry.
@@ -139,6 +158,9 @@ func (j *Job) List(ctx context.Context, request Request, emit func(Entry) error)
 	var emitErr error
 	visitClass := func(execution Execution, class tally.StateRange) bool {
 		entry := Entry{Verdict: request.Verdict, FindingID: class.Category.FindingID, Reason: class.Category.Reason, Source: class.Category.Source}
+		if entry.Execution = execution; execution.Graph.Trace.FindFault() != trace.None {
+			entry.Fault = string(execution.Graph.Trace.Events[execution.Graph.Trace.FindFault()].Data)
+		}
 		var restartWitness *report.Crash
 		for _, found := range j.Summary.Findings {
 			if slices.Contains(found.OtherIDs, entry.FindingID) {

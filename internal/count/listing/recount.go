@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/count/tally"
@@ -22,7 +23,8 @@ func (j *Job) RepeatTally(ctx context.Context) error {
 		return nil
 	}
 	var catalogs []*tally.Catalog
-	var actual report.States
+	omitted := report.NewCount(big.NewInt(j.OmittedCount))
+	actual := report.States{Total: omitted, Unexplorable: omitted}
 	for _, execution := range j.Executions {
 		catalog, err := j.newCatalog(ctx, execution)
 		if err != nil {
@@ -47,7 +49,11 @@ func isWithinBounds(states, bounds report.States) bool {
 }
 
 func (j *Job) newCatalog(ctx context.Context, e Execution) (*tally.Catalog, error) {
-	classesHash, err := getClassesHash(j.Summary, e.Spec.Execution)
+	summary := j.Summary
+	if e.IsSeparate {
+		summary.Artifacts = e.Artifacts
+	}
+	classesHash, err := getClassesHash(summary, e.Spec.Execution)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,8 @@ type FaultRequest struct {
 	// SampleSize, unless 0, replaces the list of faults by a sample.
 	SampleSize int
 	IsInSuite  bool
+	// WritesAllTraces gives each execution an element of FaultResult.Executions with a TracePath, even if it passes.
+	WritesAllTraces bool `cbor:",omitempty"`
 	// Start and End delimit the range. End 0 stands for all faults, and the baseline.
 	Start, End int
 }

@@ -31,7 +31,7 @@ type ScreenedExecution struct {
 	// Lifecycle is then the result that this job must use, unless it is nil.
 	TracePath string
 	Lifecycle *LifecycleResult
-	// IsPassed is set exactly if TracePath is not. All StateCount states then pass.
+	// IsPassed is set exactly if TracePath is not, unless FaultRequest.WritesAllTraces is. All StateCount states then pass.
 	IsPassed   bool
 	StateCount *big.Int
 }

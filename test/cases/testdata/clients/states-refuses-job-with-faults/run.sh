@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `states` fails for every job with `--faults`, and blames the build
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) && cd "$work_directory" || { echo "SET-UP FAILURE: mktemp failed"; exit 2; }
