@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -91,6 +92,11 @@ func (n *clientNetwork) newEnvelope(current wire.Request) requestEnvelope {
 func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 	if in.Operation == opWriteIntent || in.Operation == opRemoveDirectory || in.Operation == opBeginTruncate {
 		n.mustComplete, n.trimBoots = n.mustComplete || decodeMessage[response](reply.message).Errno == 0, reply.Boots
+	}
+	if in.Operation == opLockEntry {
+		if entry := decodeMessage[response](reply.message).Entry; entry.Kind == disk.File {
+			n.lockedFiles = append(n.lockedFiles, entry.ID)
+		}
 	}
 	if in.Operation == opBeginTruncate || isRename(in) {
 		n.writers = reply.Writers

@@ -106,9 +106,7 @@ func (c *connection) encodeRequests(envelopes []requestEnvelope) []wire.Request 
 		if envelope.server < MetadataServerCount {
 			envelope.Acknowledged = c.acknowledged[envelope.server]
 		}
-		if envelope.LastReply != lastPossibleReply {
-			envelope.LastReply = c.lastReplies[envelope.server]
-		}
+		envelope.LastReply = c.lastReplies[envelope.server]
 		if envelope.Command < getStatusCommand && c.jobBoots != nil {
 			envelope.Incarnation = c.jobBoots[incarnationIndex]
 			if c.syncCounts != (generationVector{}) {
@@ -179,9 +177,8 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 			}
 			err = c.activateServers()
 		case reply.Status == lateStatus:
-			if lateCount++; lateCount == maximumLateCount {
-				envelope.LastReply = lastPossibleReply
-			}
+			lateCount++
+			envelope.Priority = c.newPriorityRequest(lateCount)
 		case reply.Status == unknownTokenStatus:
 			envelope.VerifiedFor, err = reply.StartToken, c.verifyStartToken()
 		case reply.Status != resendStatus:

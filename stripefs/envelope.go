@@ -65,6 +65,10 @@ type requestEnvelope struct {
 	Boot uint64
 	// LastReply is the last responseEnvelope.Stamp that the client has from the server.
 	LastReply stamp
+	// LockedFiles are the files whose names the attempt has locked, on either metadata server.
+	LockedFiles []ID
+	// Priority is nil unless the request has repeatedly been late.
+	Priority *priorityRequest
 	// Writers are the responseEnvelope.Writers of the write, truncate or rename that this request to a storage server belongs to.
 	Writers []string
 	// Acknowledged is the last change of the server that this client has stored in its backup.

@@ -87,11 +87,10 @@ func TestLateChangeOfNameHasNoEffectAfterConflict(t *testing.T) {
 	}
 }
 
-// Unrelated renames of a directory use up the resends of the unlink, before the other job has stored anything.
+// Unrelated renames of a directory make each send of the unlink late, before the other job has stored anything. 64 exchanges have over 50 sends.
 func TestFourthSendOfKilledClientDestroysNoLaterFile(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+	for exchangeCount := range 64 {
 		cluster := startFaultyCluster(t, stripefs.DefaultModel)
 		other, remainingCount := stripefs.NewClient(cluster), exchangeCount
 		runCalls(t, other, newCreateCall("/file"), newPathCall((*stripefs.Client).Mkdir, "/a"))
@@ -106,13 +105,11 @@ func TestFourthSendOfKilledClientDestroysNoLaterFile(t *testing.T) {
 			runCalls(t, other, newRenameCall("/a", "/b"), newRenameCall("/b", "/a"))
 			return nil
 		}).Unlink("/file")
-		isKilled = delayed != nil
 		runCalls(t, other, newCreateCall("/file"), newSyncedWriteCall("/file", 0, 100), (*stripefs.Client).SyncAll)
 		expected := describeTree(t, other, "/")
 		testutil.RequireValue(cluster.Exchange(delayed))(t)
 		if actual := describeTree(t, other, "/"); actual != expected {
-			violation = fmt.Errorf("kill %d: the tree is %q, expected %q", exchangeCount, actual, expected)
+			t.Errorf("kill %d: the tree is %q, expected %q", exchangeCount, actual, expected)
 		}
 	}
-	testutil.ExpectKnownBug(t, "the fourth send of a killed client destroys a file that another job has synced since", violation)
 }

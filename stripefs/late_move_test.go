@@ -36,5 +36,5 @@ func TestLateMoveKeepsFileThatWasSyncedThroughHandle(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, findLateEffect("/b/new"))
-	testutil.ExpectKnownBug(t, "the late move of a killed job replaces a file that was synced through an open handle", findLateEffect("/a/new"))
+	requireNoError(t, findLateEffect("/a/new"))
 }

@@ -2,7 +2,6 @@ package stripefs
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,12 +13,6 @@ import (
 // names the last reply that its client has from that server. If a conflicting request has run since then, the
 // server answers lateStatus, and only a live client sends its request again.
 
-// maximumLateCount is the number of lateStatus replies after which a request runs regardless, so that contention cannot starve it.
-const maximumLateCount = 3
-
-// lastPossibleReply as requestEnvelope.LastReply disables the check.
-var lastPossibleReply = stamp{Boot: math.MaxUint64}
-
 // conflictTracker needs no backup, because a restart closes the connections that could deliver a late request.
 type conflictTracker struct {
 	// conflictCount is the Index of responseEnvelope.Stamp. A read leaves it unchanged, so that equal polls get equal replies.
@@ -28,6 +21,8 @@ type conflictTracker struct {
 	// No earlier entry that has been dropped is after droppedStamp.
 	conflictStamps map[string]stamp
 	droppedStamp   stamp
+	// priority is nil unless the server waits for a resend. See resend_priority.go.
+	priority *priorityGrant
 }
 
 func (s *restartableServer) getReplyStamp() stamp {
@@ -143,7 +138,8 @@ func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
 	}
 }
 
-// isLate is false for a request that changes nothing, or that must complete its call. Locks protect names, but not their ancestors.
+// isLate is false for a request that changes nothing, or that must complete its call. Locks protect names, but neither
+// their ancestors nor the content of their files.
 func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool {
 	switch in.Operation { //nolint:exhaustive // See above.
 	case opWriteChunk:
@@ -155,7 +151,11 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 		entry, _ := ParseEntry(s.images.groups[noGroup][getEntryPath(in.ID, in.Name)].Attributes[entryAttribute])
 		return entry.Kind == disk.Absent
 	case opWriteIntent, opRemoveDirectory:
-		return !envelope.MustComplete && !envelope.IsFromHelper && s.hasConflict(envelope, directoryRenameKey)
+		keys := []string{directoryRenameKey}
+		for _, file := range envelope.LockedFiles {
+			keys = append(keys, getInodePath(file))
+		}
+		return !envelope.MustComplete && !envelope.IsFromHelper && s.hasConflict(envelope, keys...)
 	case opRemoveEntry, opRename:
 		return !in.HoldsLocks && s.hasConflict(envelope, append(s.listAffectedPaths(in), directoryRenameKey)...)
 	case opBeginTruncate:

@@ -316,8 +316,8 @@ func TestLateUnlinkHasNoEffectBeyondThatOfSlowClient(t *testing.T) {
 			}
 		}
 	}
-	if effectCounts[false] == 0 || effectCounts[true] != 1 {
-		t.Errorf("by isOverwritten, %v late requests have had an effect, expected some without a conflict and only the last resend with one", effectCounts)
+	if effectCounts[false] == 0 || effectCounts[true] != 0 {
+		t.Errorf("by isOverwritten, %v late requests have had an effect, expected some without a conflict and none with one", effectCounts)
 	}
 }
 

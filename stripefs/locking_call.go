@@ -78,6 +78,8 @@ type attemptState struct {
 	// mustComplete is requestEnvelope.MustComplete, and trimBoots has the requestEnvelope.Boot of each trim.
 	mustComplete bool
 	trimBoots    *bootVerifiers
+	// lockedFiles is requestEnvelope.LockedFiles.
+	lockedFiles []ID
 	// attemptError, unless nil, is the result of all further exchanges of the attempt.
 	attemptError error
 	// isHelper is whether attempt belongs to another client.
@@ -125,12 +127,12 @@ func (n *clientNetwork) sendStep(envelopes []requestEnvelope) ([]responseEnvelop
 	if !n.isHelper && (n.stepCount == 0 || n.attempt.Call.Kind == 0) {
 		n.attempt.ID = attemptID{ClientID: n.getClientID(), Sequence: n.attempt.ID.Sequence + 1}
 		n.attempt.Fence, n.stepCount, n.mustComplete = n.fence, 0, false
-		n.attempt.HelpDelay = n.helpDelay
+		n.attempt.HelpDelay, n.lockedFiles = n.helpDelay, nil
 	}
 	n.stepCount++
 	for index := range envelopes {
 		envelopes[index].Attempt, envelopes[index].Step, envelopes[index].MustComplete = &n.attempt, n.stepCount, n.mustComplete
-		envelopes[index].IsFromHelper = n.isHelper
+		envelopes[index].IsFromHelper, envelopes[index].LockedFiles = n.isHelper, n.lockedFiles
 	}
 	replies, err := n.callServers(envelopes)
 	if err == nil && slices.ContainsFunc(replies, func(reply responseEnvelope) bool { return reply.Status == attemptEndedStatus }) {

@@ -7,7 +7,7 @@
 - **Fix:** the cache keeps the answer to each request that can change a file, errors too. Each request names the last reply that its client has from
   the server. If another client has changed the name or size since, or has written over the announced write, the server asks for the request again,
   which a dead client never sends.
-- **Cost:** one more round trip for a refused `unlink`, `create` or `mkdir`, and up to three for a request that meets a conflict. After those three it
-  runs regardless, so that it cannot starve.
+- **Cost:** one more round trip for a refused `unlink`, `create` or `mkdir`, and one for each conflict that a request meets.
+  stripefs-late-request-without-conflict.md describes why it cannot starve.
 - **Test:** `TestDelayedCopiesOfRequestsHaveNoEffect`, `TestCallOfKilledClientDestroysNoLaterFile`; case
   `stripefs/delayed-duplicate-of-refused-call-executes`.

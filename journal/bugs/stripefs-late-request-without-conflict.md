@@ -1,14 +1,15 @@
-# The late request of a killed client takes effect without a conflict, or in its fourth send
+# The fourth send of a killed client destroyed what another job had synced since
 
 - **Found by:** the review of the fix in stripefs-late-request-executes.md.
-- **Symptom:** the call of a killed client takes effect after the kill.
-- **Why it is linearizable:** the call has not returned, and linearizability lets such a call take effect at any later time. A server gets the same bytes from a killed
-  client as from one that is paused after the send, so each such history is also that of a slow client whose call overlaps those of the others, and
-  must succeed. As on Linux, the resolution of the path is a step of its own. The reply cache excludes a second execution.
-  - Without a conflict, the request does what the call would have done at the server's last reply to the client. That holds only as far as the server detects
-    conflicts: the independent test of stripefs at 5f93bed4 found three that it missed (stripefs-late-request-misses-conflict.md).
-  - The fourth send is not checked, and can remove or overwrite what another job has synced since the kill. It needs no race on the file: the rename of any
-    directory counts as a conflict, and the first one can precede the call. **This loss is open.**
-- **Rejected:** no limit on the resends, because a stream of directory renames or overlapping writes would then starve a live client. A deadline or a confirmation only moves the
-  last message, which can be delayed in the same way.
-- **Test:** `TestLateUnlinkHasNoEffectBeyondThatOfSlowClient`; `TestFourthSendOfKilledClientDestroysNoLaterFile` is expected to fail.
+- **Symptom:** after three conflicts, which could be unrelated renames of directories, the delayed request of a killed client removed or overwrote a later synced file.
+- **Cause:** the fourth send was not checked, so that conflicts could not starve a live client.
+- **Fix:** every send is checked. A request runs only if no conflict has followed the server's last reply to its client. The kill follows that reply, so each conflicting
+  call that starts after the kill stops the request, whatever the timing. Progress has its own mechanism (`stripefs/resend_priority.go`): from the fourth `lateStatus` on, the server
+  suspends all other requests until the resend arrives or a timeout expires. The timeout doubles from 10 ms to 2 s, and no result depends on it. The client calls no
+  other server before the resend, so two clients cannot wait for each other.
+- **What remains, and is linearizable:** without a conflict, the request of a killed client does what its call would have done at that reply. A server gets the same bytes
+  from a client that is only paused, whose call must succeed.
+- **Rejected:** a deadline or a confirmation only moves the last message, which can be delayed in the same way.
+- **Cost:** under contention, a server idles for one round trip of the starved client, or for the timeout if that client has died. A client whose round trip exceeds 2 s, and which
+  meets a conflict in each of 6,000 sends, gets `ETIMEDOUT`.
+- **Test:** `TestFourthSendOfKilledClientDestroysNoLaterFile`, `TestLateUnlinkHasNoEffectBeyondThatOfSlowClient`, `stripefs/resend_priority_test.go`.

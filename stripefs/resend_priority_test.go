@@ -1,0 +1,88 @@
+package stripefs_test
+
+import (
+	"iter"
+	"testing"
+	"time"
+
+	"lakemoor.example/crashcut/sdk/wire"
+	"lakemoor.example/crashcut/stripefs"
+)
+
+// The other client causes a conflict between any two exchanges of the call, unless a server suspends it. The time is virtual.
+func TestCallEndsDespiteContinuousConflicts(t *testing.T) {
+	t.Parallel()
+	const maximumExchangeCount = 200
+	mkdir := (*stripefs.Client).Mkdir
+	for name, call := range map[string]clientCall{
+		"unlink": newPathCall((*stripefs.Client).Unlink, "/file"), "create": newCreateCall("/new"), "rename": newRenameCall("/file", "/new"),
+		"move": newRenameCall("/file", "/a/new"), "rmdir": newPathCall((*stripefs.Client).Rmdir, "/a"),
+		"truncate": newTruncateCall("/file", 5), "write": newWriteCall("/file", 0, threeUnits),
+	} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			other := stripefs.NewClient(cluster)
+			runCalls(t, other, newCreateCall("/file"), newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/b/c"))
+			var err error
+			resume, stop := iter.Pull(func(yield func(struct{}) bool) {
+				err = call(cluster.newInterceptedClient(func([]wire.Request) error {
+					if !yield(struct{}{}) {
+						return errKilled
+					}
+					return nil
+				}))
+			})
+			exchangeCount, isRunning := 0, true
+			var runExchange func() error
+			runExchange = func() error {
+				if _, isRunning = resume(); isRunning {
+					exchangeCount++
+					cluster.StartTimer(roundTrip, runExchange)
+				}
+				return nil
+			}
+			for cluster.StartTimer(0, runExchange); isRunning && exchangeCount < maximumExchangeCount; cluster.Sleep(0) {
+				runCalls(t, other, newRenameCall("/b/c", "/b/d"), newRenameCall("/b/d", "/b/c"))
+			}
+			if stop(); err != nil {
+				t.Errorf("%s, round trip %v: the call returned %v after %d exchanges, expected success", name, roundTrip, err, exchangeCount)
+			}
+		}
+	}
+}
+
+// The other client overwrites the file before each exchange of the call, also during its priority, and once more after the kill.
+func TestNoResendOfKilledClientDestroysLaterData(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]clientCall{
+		"rename": newRenameCall("/new", "/file"), "move": newRenameCall("/a/new", "/file"),
+		"truncate": newTruncateCall("/file", 5), "write": newWriteCall("/file", 3, 20),
+	} {
+		for exchangeCount := range 32 {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			other, remainingCount := stripefs.NewClient(cluster), exchangeCount
+			runCalls(t, other, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/new"), newCreateCall("/new"), newCreateCall("/file"))
+			file, err := other.LookupPath("/file")
+			requireNoError(t, err)
+			var delayed []wire.Request
+			_ = call(cluster.newInterceptedClient(func(requests []wire.Request) error {
+				if remainingCount--; remainingCount == -1 {
+					delayed = cloneRequests(requests)
+				}
+				if remainingCount < 0 {
+					return errKilled
+				}
+				return other.Write(file, []byte("an earlier record"), 0)
+			}))
+			const expected = "the record that was synced after the kill"
+			requireNoError(t, other.Write(file, []byte(expected), 0))
+			requireNoError(t, other.Sync(file))
+			_, err = cluster.Exchange(delayed)
+			requireNoError(t, err)
+			describeTree(t, other, "/") // It ends the call of the killed client.
+			if data, err := other.ReadAll(file, 0, -1); string(data) != expected {
+				t.Errorf("%s, kill %d: the read returned %q and %v, expected %q", name, exchangeCount, data, err, expected)
+			}
+		}
+	}
+}
