@@ -85,11 +85,46 @@ func TestRemovalDeletesChunksOfFailedWrite(t *testing.T) {
 	if leaks := listLeaksAfterRemoval(newTruncateCall("/file", 1<<20)); leaks != nil {
 		t.Fatalf("with a size that covers the write, %v remain, expected none", leaks)
 	}
-	var violation error
 	if leaks := listLeaksAfterRemoval(); leaks != nil {
-		violation = fmt.Errorf("%v remain, expected none", leaks)
+		t.Errorf("%v remain, expected none", leaks)
 	}
-	testutil.ExpectKnownBug(t, "the chunks of a write that returned ENOSPC survive unlink and fsync_dir", violation)
+}
+
+// Each disk call of the sync fails in turn. Without a repetition, only the file with the error may remain.
+func TestDeletionContinuesAfterDiskError(t *testing.T) {
+	t.Parallel()
+	for _, syncCall := range []clientCall{newPathCall((*stripefs.Client).SyncDirectory, "/"), (*stripefs.Client).SyncAll} {
+		for callIndex, remainingCount := 0, -1; remainingCount < 0; callIndex++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			client, names := stripefs.NewClient(cluster), []string{"/a", "/b", "/c"}
+			for _, name := range names {
+				runCalls(t, client, newCreateCall(name), newSyncedWriteCall(name, 0, threeUnits))
+			}
+			leakCountPerFile := 3 // An inode and two chunks.
+			for _, name := range names {
+				runCalls(t, client, newPathCall((*stripefs.Client).Unlink, name))
+			}
+			remainingCount = callIndex
+			cluster.getDiskError = func() error {
+				if remainingCount--; remainingCount == -1 {
+					return syscall.EIO
+				}
+				return nil
+			}
+			err := syncCall(client)
+			cluster.disableFaults()
+			// An error before the deletions leaves all files.
+			if leaks := listLeaks(t, cluster.listDisks()); len(leaks) > leakCountPerFile && len(leaks) < len(names)*leakCountPerFile {
+				t.Errorf("disk call %d: %v remain, expected at most one file", callIndex, leaks)
+			}
+			if err != nil {
+				runCalls(t, client, syncCall)
+			}
+			if leaks := listLeaks(t, cluster.listDisks()); leaks != nil {
+				t.Errorf("disk call %d: %v remain after the repetition, expected none", callIndex, leaks)
+			}
+		}
+	}
 }
 
 // /work is on metadata1, and the root and /work/run are on metadata0.
@@ -108,7 +143,35 @@ func TestClientFreesSpaceAfterMoveToFullServer(t *testing.T) {
 	if errors.Is(violation, syscall.ENOENT) {
 		_, violation = stripefs.NewClient(cluster).Unlink("/published/0")
 	}
-	testutil.ExpectKnownBug(t, "a rename to a full metadata server keeps its locks", violation)
+	requireNoError(t, violation)
+}
+
+// The client of the move is killed before each exchange in turn, and the servers restart. /work is on metadata1.
+func TestMoveToFullServerIsAbortedByAnyClient(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"/work/file", "/work/run"} {
+		for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+			cluster, local := startLimitedCluster(t, 0)
+			client, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+			runCalls(t, client, newPathCall(mkdir, "/work"), newPathCall(mkdir, "/work/run"), newCreateCall("/work/file"),
+				newSyncedWriteCall("/work/file", 0, 10), newCreateCall("/work/run/0"), (*stripefs.Client).SyncAll)
+			expected := describeTree(t, client, "/")
+			local.inodeLimit = local.countInodes("/")
+			var err error
+			isKilled = cluster.runUntilKill(func(c *stripefs.Client) error { _, err = c.Rename(source, "/published"); return err }, exchangeCount) != nil
+			if !isKilled && !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("the rename of %s returned %v, expected ENOSPC", source, err)
+			}
+			cluster.restartServer(1, true)
+			if actual := describeTree(t, client, "/"); actual != expected {
+				t.Errorf("%s, kill %d: the tree is %q, expected %q", source, exchangeCount, actual, expected)
+			}
+			if intents := testutil.RequireValue(cluster.disks[1].List("/intents"))(t); len(intents) > 0 {
+				t.Errorf("%s, kill %d: the intents %v remain, expected none", source, exchangeCount, intents)
+			}
+			requireDurableTree(t, cluster, expected, fmt.Sprint(source, ", kill ", exchangeCount))
+		}
+	}
 }
 
 // /archive is on metadata1, and /scratch and /run are on metadata0.

@@ -38,3 +38,27 @@ func TestLateMoveKeepsFileThatWasSyncedThroughHandle(t *testing.T) {
 	requireNoError(t, findLateEffect("/b/new"))
 	requireNoError(t, findLateEffect("/a/new"))
 }
+
+// No request is delayed: the next reader ends the move. The append fails if the rename has already replaced the file.
+func TestHelperKeepsFileThatWasSyncedAfterKill(t *testing.T) {
+	t.Parallel()
+	for _, model := range []string{stripefs.DefaultModel, "posix"} {
+		for _, source := range []string{"/a/new", "/b/new"} {
+			for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+				cluster, mkdir := startFaultyCluster(t, model), (*stripefs.Client).Mkdir
+				appender := stripefs.NewClient(cluster)
+				runCalls(t, appender, newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newCreateCall(source), newCreateCall("/b/log"), (*stripefs.Client).SyncAll)
+				file := testutil.RequireValue(appender.LookupPath("/b/log"))(t)
+				expected := stripefs.Entry{}
+				isKilled = cluster.runUntilKill(newRenameCall(source, "/b/log"), exchangeCount) != nil
+				if appender.Write(file, []byte("record"), 0) == nil && appender.Sync(file) == nil {
+					expected = file
+				}
+				if actual := testutil.RequireValue(appender.LookupPath("/b/log"))(t); (actual == file) != (expected == file) {
+					t.Errorf("%s on %s, kill %d: the log is %v, and the append has changed %v", source, model, exchangeCount, actual, expected)
+				}
+				requireDurableTree(t, cluster, describeTree(t, appender, "/"), fmt.Sprint(source, " on ", model, ", kill ", exchangeCount))
+			}
+		}
+	}
+}

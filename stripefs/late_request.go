@@ -138,8 +138,7 @@ func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
 	}
 }
 
-// isLate is false for a request that changes nothing, or that must complete its call. Locks protect names, but neither
-// their ancestors nor the content of their files.
+// isLate is false for a request that changes nothing, or that must complete its call.
 func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool {
 	switch in.Operation { //nolint:exhaustive // See above.
 	case opWriteChunk:
@@ -151,11 +150,9 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 		entry, _ := ParseEntry(s.images.groups[noGroup][getEntryPath(in.ID, in.Name)].Attributes[entryAttribute])
 		return entry.Kind == disk.Absent
 	case opWriteIntent, opRemoveDirectory:
-		keys := []string{directoryRenameKey}
-		for _, file := range envelope.LockedFiles {
-			keys = append(keys, getInodePath(file))
-		}
-		return !envelope.MustComplete && !envelope.IsFromHelper && s.hasConflict(envelope, keys...)
+		return !envelope.MustComplete && !envelope.IsFromHelper && s.hasConflictDespiteLocks(envelope)
+	case opCommitMove:
+		return s.replacesFile(in) && !envelope.IsFromHelper && s.hasConflictDespiteLocks(envelope)
 	case opRemoveEntry, opRename:
 		return !in.HoldsLocks && s.hasConflict(envelope, append(s.listAffectedPaths(in), directoryRenameKey)...)
 	case opBeginTruncate:
@@ -165,6 +162,25 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 	default:
 		return false
 	}
+}
+
+// hasConflictDespiteLocks checks what the locks of names do not protect: their ancestors, and the content of their files.
+func (s *restartableServer) hasConflictDespiteLocks(envelope *requestEnvelope) bool {
+	keys := []string{directoryRenameKey}
+	for _, file := range envelope.LockedFiles {
+		keys = append(keys, getInodePath(file))
+	}
+	return s.hasConflict(envelope, keys...)
+}
+
+// replacesFile reports whether in is an opCommitMove that has yet to replace a file, which other clients can still write through
+// their handles. An entry without an image cannot change yet.
+func (s *restartableServer) replacesFile(in *request) bool {
+	if in.Operation != opCommitMove {
+		return false
+	}
+	entry, _ := ParseEntry(s.images.groups[noGroup][getEntryPath(in.ID, in.Name)].Attributes[entryAttribute])
+	return entry.Kind == disk.File && entry != in.Entry
 }
 
 // listAffectedPaths adds the inodes of their files to the entries that in can change. One without an image cannot change yet.

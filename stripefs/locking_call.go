@@ -17,6 +17,7 @@ import (
 //
 // An attempt that has changed nothing is aborted: a step that would take a lock or make the first change returns EAGAIN if a helper
 // sends it first. The call of a dead client would otherwise act on names that it has not locked, at any later time.
+// So does the step of a move that would replace a file, after which the attempt removes its intent.
 
 // maximumHelpDelay bounds callAttempt.HelpDelay.
 const maximumHelpDelay = time.Minute

@@ -73,7 +73,7 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	}
 	// The answer to a request that can change a file is final even if it has not, because a copy of it may arrive later.
 	canChange := s.isMetadataServer() && len(listChangedPaths(in)) > 0
-	if reply.IsAborted = isAbortable(envelope, in); reply.IsAborted {
+	if reply.IsAborted = isAbortable(envelope, in) || envelope.IsFromHelper && s.replacesFile(in); reply.IsAborted {
 		reply.message = encodeValue(&response{Errno: uint32(syscall.EAGAIN)})
 	} else if err := execute(envelope, in, reply); canChange && !envelope.MustComplete && isDiskError(err) && !stopsServer(err) {
 		reply.Status, reply.message = executedStatus, encodeValue(&response{Errno: uint32(cmp.Or(getErrno(err), syscall.EIO))})
@@ -107,10 +107,11 @@ func isAbortable(envelope *requestEnvelope, in *request) bool {
 		slices.Contains([]operation{opLockEntry, opLockMoves, opRemoveDirectory, opWriteIntent}, in.Operation)
 }
 
-// isDiskError is false for nil, and for the errors that follow from names and locks.
+// isDiskError is false for nil, and for the errors that follow from names and locks, and for the refusal of a move.
 func isDiskError(err error) bool {
 	return err != nil && !slices.Contains([]syscall.Errno{
 		syscall.EAGAIN, syscall.ESTALE, syscall.EXDEV, syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY,
+		syscall.EXFULL,
 	}, getErrno(err))
 }
 
