@@ -62,7 +62,7 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 	case s.backup == nil && envelope.Command == exportBackupCommand:
 		s.minimumBackupBoot = max(s.minimumBackupBoot, envelope.Boot)
 		reply.Status, reply.BootStatus = inactiveStatus, s.getStatus()
-	case s.backup == nil:
+	case s.backup == nil, envelope.NeedsActiveServer && !s.isActive:
 		reply.Status = inactiveStatus
 	case envelope.Command == exportBackupCommand:
 		// The backup takes no more changes from before that boot.
@@ -71,10 +71,15 @@ func (s *restartableServer) handleActivationCommand(envelope *requestEnvelope, r
 	case envelope.Command == updateBackupCommand && !s.hasKnownToken(envelope):
 		return errAbandonedHistory
 	case envelope.Command == updateBackupCommand && len(envelope.Changes) == 1:
-		if s.noteRemoteConflicts(envelope.Changes[0]); !s.backup.applyBatch(envelope.Changes[0]) {
+		batch, previousIndex := envelope.Changes[0], s.backup.last.Index
+		if s.noteRemoteConflicts(batch); !s.backup.applyBatch(batch) {
 			reply.Status = supersededStatus
 		}
+		s.learnBackupToken(batch.Rows[uint64(len(batch.Rows))-(s.backup.last.Index-previousIndex):])
 	case envelope.Command == announceBootsCommand && len(envelope.Statuses) == ServerCount:
+		if s.startToken != 0 {
+			s.startTokens.setValue(noGroup, s.startToken, true)
+		}
 		reply.Trims, reply.BootStatus = s.announceBoots(envelope.Statuses), s.getStatus()
 	default:
 		return syscall.EPROTO
@@ -108,9 +113,7 @@ func (s *restartableServer) activateServer(trims []chunkAccess) (err error) {
 	s.record.ActiveBoot, s.record.Incarnation = s.record.Boot, s.incarnation
 	err = s.setNeedsRepair(true)
 	if s.isMetadataServer() && err == nil {
-		if s.recordProgress(s.index, s.record.getProgress()); s.startToken != 0 {
-			s.startTokens.setValue(noGroup, s.startToken, true)
-		}
+		s.recordProgress(s.index, s.record.getProgress())
 	}
 	for _, trim := range trims {
 		if trim.Server == s.index && err == nil {

@@ -44,8 +44,8 @@ type bootState struct {
 	hasBoot, isActivating, isActive bool
 	// incarnation is 0 until the server has been restored or activated. See saved_tables.go.
 	incarnation uint64
-	// startToken is 0 in a recording. See start_token.go.
-	startToken uint64
+	// startToken is 0 in a recording. backupToken is that of the other metadata server, if it has started later. See start_token.go.
+	startToken, backupToken uint64
 	// changeCount is the stamp.Index of a storage server's last write or trim.
 	changeCount uint64
 	// failedSyncCount is that of a storage server. A write or a trim can sync too.

@@ -107,19 +107,28 @@ func (n *clientNetwork) noteReply(in *request, reply *responseEnvelope) {
 	}
 }
 
-// gatherWithJobBoots is record.Rank.AllGather, after which a rank that has made no request yet counts as old as the others.
+// barrierHeader is what the ranks of a job tell each other of the cluster's history.
+type barrierHeader struct {
+	_           struct{} `cbor:",toarray"`
+	JobBoots    *bootVerifiers
+	StartTokens []uint64
+}
+
+// gatherWithJobBoots is record.Rank.AllGather, after which a rank that has made no request yet counts as old as the others,
+// and each rank has the start tokens of all.
 func (s *Session) gatherWithJobBoots(name string, value []byte) ([][]byte, error) {
 	network := s.client.network.(*clientNetwork)
 	if network.jobBoots != nil || bytes.HasPrefix(value, []byte(envelopePrefix)) {
-		value = encodeEnvelope(network.jobBoots, value)
+		value = encodeEnvelope(&barrierHeader{JobBoots: network.jobBoots, StartTokens: network.startTokens}, value)
 	}
 	gathered, err := s.rank.AllGather(name, value)
 	values := slices.Clone(gathered) // The ranks of one process share gathered.
 	for rank, message := range gathered {
-		var boots *bootVerifiers
-		if inner, isEnvelope := decodeEnvelope(message, &boots); isEnvelope {
+		var header barrierHeader
+		if inner, isEnvelope := decodeEnvelope(message, &header); isEnvelope {
 			values[rank] = inner
-			network.lowerJobBoots(boots)
+			network.lowerJobBoots(header.JobBoots)
+			network.addStartTokens(header.StartTokens)
 		}
 	}
 	return values, err

@@ -20,9 +20,11 @@ type connection struct {
 	handshakeReply responseEnvelope
 	// jobBoots are those of the earliest handshake of this client, or of one that it has synchronized with at a barrier.
 	jobBoots *bootVerifiers
+	// startTokens is a set. See start_token.go.
+	startTokens []uint64
 	// clientCount is the number of client IDs that have been derived from the handshakeReply's.
 	clientCount  int
-	acknowledged [MetadataServerCount]stamp
+	acknowledged [MetadataServerCount]acknowledgement
 	lastReplies  [ServerCount]stamp
 	syncCounts   generationVector
 }
@@ -39,14 +41,7 @@ func (c *connection) performHandshake(requests []wire.Request) ([][]byte, error)
 		member, isMember := c.Network.(*memberNetwork)
 		isAfterHandshake := attempt == 0 && isMember && member.clusterID != ""
 		if c.isPlain = !isEnvelope; c.handshakeReply.Status != inactiveStatus && !isAfterHandshake {
-			if c.handshakeReply.StartToken != 0 {
-				if isBackedUp, err := c.updateBackup(requests[0].Server, c.handshakeReply.Unacknowledged); !isBackedUp {
-					if c.handshakeReply = (responseEnvelope{}); err != nil {
-						return nil, err
-					}
-					continue
-				}
-			}
+			c.addStartTokens(c.handshakeReply.CurrentTokens)
 			c.lowerJobBoots(c.handshakeReply.Boots)
 			c.lastReplies[requests[0].Server] = c.handshakeReply.Stamp
 			return responses, nil
@@ -64,9 +59,7 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 		c.jobBoots = boots
 	}
 	for server := 0; boots != nil && server < ServerCount; server++ {
-		if server != startTokenIndex {
-			c.jobBoots[server] = min(c.jobBoots[server], boots[server])
-		}
+		c.jobBoots[server] = min(c.jobBoots[server], boots[server])
 	}
 }
 
@@ -113,9 +106,7 @@ func (c *connection) encodeRequests(envelopes []requestEnvelope) []wire.Request 
 				envelope.SyncCounts = &c.syncCounts
 			}
 		}
-		if c.jobBoots != nil {
-			envelope.StartToken = c.jobBoots[startTokenIndex]
-		}
+		envelope.StartTokens = c.startTokens
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
 	}
 	return requests
@@ -133,6 +124,7 @@ func (c *connection) exchangeEnvelopes(envelopes []requestEnvelope) ([]responseE
 		server := envelopes[index].server
 		c.lastReplies[server], c.syncCounts[server] = replies[index].Stamp, replies[index].SyncCount
 	}
+	c.adoptStartTokens(replies)
 	return replies, err
 }
 
@@ -164,7 +156,7 @@ func (c *connection) callServers(envelopes []requestEnvelope) ([]responseEnvelop
 // settleReply resends envelope until reply is final.
 func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope) error {
 	for attempt, errorCount, lateCount := 0, 0, 0; attempt < maximumAttempts; attempt++ {
-		isBackedUp, err := c.updateBackup(envelope.server, reply.Unacknowledged)
+		isBackedUp, err := c.updateBackup(envelope.server, reply)
 		switch {
 		case err != nil || !isBackedUp:
 		case reply.Errno != 0:
@@ -182,9 +174,6 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 		case reply.Status == unknownTokenStatus:
 			envelope.VerifiedFor, err = reply.StartToken, c.verifyStartToken()
 		case reply.Status != resendStatus:
-			if envelope.Command < getStatusCommand {
-				c.adoptStartToken(envelope.server, reply)
-			}
 			return nil
 		}
 		if err != nil {
@@ -200,16 +189,18 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 }
 
 // updateBackup returns false if server has restarted, and may have undone changes.
-func (c *connection) updateBackup(server int, changes *changeBatch) (bool, error) {
+func (c *connection) updateBackup(server int, reply *responseEnvelope) (bool, error) {
+	changes := reply.Unacknowledged
 	if changes == nil {
 		return true, nil
 	}
 	update := requestEnvelope{server: getBackupServer(server), Command: updateBackupCommand, Changes: []changeBatch{*changes}}
+	update.NeedsActiveServer = reply.CurrentTokens != nil
 	replies, err := c.callServers([]requestEnvelope{update})
 	if err != nil || replies[0].Status == supersededStatus {
 		return false, err
 	}
-	c.acknowledged[server] = changes.Last
+	c.acknowledged[server] = acknowledgement{Last: changes.Last, StartToken: reply.StartToken}
 	return true, nil
 }
 

@@ -22,7 +22,7 @@ func (s stamp) isAfter(other stamp) bool {
 	return cmp.Or(cmp.Compare(s.Boot, other.Boot), cmp.Compare(s.Index, other.Index)) > 0
 }
 
-// bootVerifiers holds one stamp.Boot for each storage server, the incarnation at incarnationIndex, and a token at startTokenIndex.
+// bootVerifiers holds one stamp.Boot for each storage server, and the incarnation at incarnationIndex.
 type bootVerifiers [ServerCount]uint64
 
 // command selects the handler of an envelope.
@@ -72,20 +72,30 @@ type requestEnvelope struct {
 	// Writers are the responseEnvelope.Writers of the write, truncate or rename that this request to a storage server belongs to.
 	Writers []string
 	// Acknowledged is the last change of the server that this client has stored in its backup.
-	Acknowledged stamp
+	Acknowledged acknowledgement
 	Changes      []changeBatch
-	Statuses     []bootStatus
+	// NeedsActiveServer is whether Changes are from the reply to a request outside an activation.
+	NeedsActiveServer bool
+	Statuses          []bootStatus
 	// Generations is nil except in an activateCommand.
 	Generations *generationVector
 	// SyncCounts has the last responseEnvelope.SyncCount of each server. It is nil if all are 0, or if the command has no Incarnation.
 	SyncCounts *generationVector
-	// StartToken is the client's. VerifiedFor is the responseEnvelope.StartToken of an unknownTokenStatus, or 0.
-	StartToken, VerifiedFor uint64
+	// StartTokens are the client's. VerifiedFor is the responseEnvelope.StartToken of an unknownTokenStatus, or 0.
+	StartTokens []uint64
+	VerifiedFor uint64
 	// CurrentTokens are the start tokens of the metadata servers, in an activateCommand.
 	CurrentTokens []uint64
 
 	server  int
 	message []byte
+}
+
+// acknowledgement is valid only for the start of the server that has sent the change, because a restored history repeats the stamps.
+type acknowledgement struct {
+	_          struct{} `cbor:",toarray"`
+	Last       stamp
+	StartToken uint64
 }
 
 // replyStatus says why a server has not executed a request.
@@ -139,6 +149,8 @@ type responseEnvelope struct {
 	SyncCount uint64
 	// StartToken is the server's. It is 0 unless the reply has all unacknowledged changes.
 	StartToken uint64
+	// CurrentTokens are those that the client has to adopt.
+	CurrentTokens []uint64
 
 	message []byte
 }

@@ -69,7 +69,7 @@ func TestIdleRankThatOutlivesRestoreIsRefused(t *testing.T) {
 		return checkRefusal(t, syncer.GetClient().Sync(file))
 	}
 	requireNoError(t, syncAfterRestore(false))
-	testutil.ExpectKnownBug(t, "a rank that has been idle since the backup gets a false fsync after the restore", syncAfterRestore(true))
+	requireNoError(t, syncAfterRestore(true))
 }
 
 // /a is on metadata1.
@@ -87,7 +87,72 @@ func TestClientIsRefusedAfterRestoreOfBackupWithRunningMetadataServer(t *testing
 		return checkRefusal(t, writer.Sync(file))
 	}
 	requireNoError(t, syncAfterRestore(0, 1))
-	testutil.ExpectKnownBug(t, "a job gets a false fsync after the restore of a backup for which only metadata0 was stopped", syncAfterRestore(0))
+	requireNoError(t, syncAfterRestore(0))
+	requireNoError(t, syncAfterRestore(1))
+}
+
+// Both clients have opened the file before the backup, and call only its metadata server. A third one dies in the activation.
+func TestClientsWithHandlesAreRefusedAfterRestore(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	for _, name := range []string{"/file", "/a/file"} {
+		for stopped := range stripefs.MetadataServerCount {
+			for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+				cluster := startFaultyCluster(t, stripefs.DefaultModel)
+				writer, reader := stripefs.NewClient(cluster), stripefs.NewClient(cluster)
+				runCalls(t, writer, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall(name), newSyncedWriteCall(name, 0, 100), (*stripefs.Client).SyncAll)
+				file := testutil.RequireValue(reader.LookupPath(name))(t)
+				cluster.restartCleanly(stopped)
+				swapDisks := cluster.copyDisks(allServers...)
+				isKilled = cluster.runUntilKill(newPathCall((*stripefs.Client).Open, name), exchangeCount) != nil
+				requireNoError(t, writer.Write(file, []byte("new"), 100))
+				testutil.RequireValue(reader.GetSize(file))(t)
+				swapDisks()
+				for index, client := range []*stripefs.Client{writer, reader} {
+					if err := checkRefusal(t, client.Sync(file)); err != nil {
+						t.Errorf("%s, stop of metadata%d, kill %d, client %d: %v", name, stopped, exchangeCount, index, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The restore precedes each exchange of the client's first call after the backup in turn.
+func TestRestoreDuringFirstCallAfterBackupBlocksNoLaterClient(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	for _, isActivated := range []bool{false, true} {
+		for exchangeIndex, remainingCount := 0, -1; remainingCount < 0; exchangeIndex++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			var swapDisks func()
+			remainingCount = -1
+			earlier := cluster.newInterceptedClient(func([]wire.Request) error {
+				if remainingCount--; remainingCount == -1 {
+					swapDisks()
+					runCalls(t, stripefs.NewClient(cluster), newPathCall((*stripefs.Client).Open, "/a/input"))
+				}
+				return nil
+			})
+			runCalls(t, earlier, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/input"), (*stripefs.Client).SyncAll)
+			cluster.restartCleanly(allServers...)
+			if swapDisks = cluster.copyDisks(allServers...); isActivated {
+				runCalls(t, stripefs.NewClient(cluster), (*stripefs.Client).SyncAll)
+			}
+			remainingCount = exchangeIndex
+			if err := newCreateCall("/earlier")(earlier); !errors.Is(err, syscall.ESHUTDOWN) {
+				requireNoError(t, err)
+			}
+			later := stripefs.NewClient(cluster)
+			runCalls(t, later, newCreateCall("/a/later"), newCreateCall("/later"), newSyncedWriteCall("/later", 0, 10))
+			expected := describeTree(t, later, "/")
+			for server := range stripefs.MetadataServerCount {
+				cluster.restartServer(server, true)
+				describeTree(t, later, "/")
+			}
+			requireDurableTree(t, cluster, expected, fmt.Sprint("activated ", isActivated, ", exchange ", exchangeIndex))
+		}
+	}
 }
 
 // The earlier client repeats its refused call before each exchange of the later one in turn.
@@ -123,5 +188,5 @@ func TestRefusedClientBlocksNoLaterClient(t *testing.T) {
 			requireNoError(t, err)
 		}
 	}
-	testutil.ExpectKnownBug(t, "the refused calls of a job that outlives a restore block later jobs", violation)
+	requireNoError(t, violation)
 }
