@@ -141,9 +141,10 @@ func (n *clientNetwork) confirmSyncs() error {
 		return nil
 	}
 	envelopes := addressEnvelopes(MetadataServerCount, requestEnvelope{Command: confirmSyncCommand, File: n.file, Accesses: n.accesses[first:]})
-	if n.accesses = n.accesses[:first:first]; n.file != 0 {
+	if n.file != 0 {
 		envelopes = envelopes[n.file.GetServer():][:1]
 	}
+	envelopes, n.accesses = n.addCountRecorders(envelopes, n.accesses[first:]), n.accesses[:first:first]
 	_, err := n.callServers(envelopes)
 	return err
 }

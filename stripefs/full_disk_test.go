@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -174,29 +175,47 @@ func TestMoveToFullServerIsAbortedByAnyClient(t *testing.T) {
 	}
 }
 
-// /archive is on metadata1, and /scratch and /run are on metadata0.
+// /archive and /other are on metadata1, and /scratch and /run are on metadata0. Three objects have lost their names.
 func TestAcceptanceNeedsNoFreeInode(t *testing.T) {
 	t.Parallel()
-	acceptCopy := func(freeCount int) error {
-		cluster, local := startLimitedCluster(t, 0)
-		client, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
-		runCalls(t, client, newPathCall(mkdir, "/archive"), newPathCall(mkdir, "/scratch"), newPathCall(mkdir, "/run"),
-			newCreateCall("/run/result"), (*stripefs.Client).SyncAll)
-		swapDisks := cluster.copyDisks(1)
-		runCalls(t, client, newRenameCall("/run", "/archive/run"))
-		local.exhaustInodes(client, "/scratch")
-		local.inodeLimit = local.countInodes("/") + freeCount
-		swapDisks()
-		disks := cluster.listDisks()
-		disks[0] = local
-		requireError(t, stripefs.CheckDiskAges(disks), "metadata1 is an earlier copy")
-		for _, runStep := range []func([]disk.Disk) error{stripefs.PrepareAcceptance, stripefs.Recover, stripefs.AcceptDisks} {
-			if err := stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...); err != nil {
-				return err
+	for _, freeCount := range []int{0, 1, 2, 3, 4, 100} {
+		for callIndex, remainingCount := 0, -1; remainingCount < 0 && (callIndex == 0 || freeCount == 3); callIndex++ {
+			cluster, local := startLimitedCluster(t, 0)
+			client, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+			runCalls(t, client, newPathCall(mkdir, "/archive"), newPathCall(mkdir, "/scratch"), newPathCall(mkdir, "/other"), newPathCall(mkdir, "/run"),
+				newCreateCall("/run/result"), newCreateCall("/a"), newCreateCall("/b"), newWriteCall("/a", 0, 10), newWriteCall("/b", 0, 20), (*stripefs.Client).SyncAll)
+			swapDisks := cluster.copyDisks(1)
+			runCalls(t, client, newRenameCall("/run", "/archive/run"), newRenameCall("/a", "/archive/a"), newRenameCall("/b", "/archive/b"))
+			expected := []string{describeTree(t, client, "/archive/run"), describeTree(t, client, "/archive/a"), describeTree(t, client, "/archive/b")}
+			local.exhaustInodes(client, "/scratch")
+			local.inodeLimit = local.countInodes("/") + freeCount
+			swapDisks()
+			disks := cluster.listDisks()
+			disks[0] = local
+			requireError(t, stripefs.CheckDiskAges(disks), "metadata1 is an earlier copy")
+			// With 3 free inodes, the first run is interrupted at each of its disk calls in turn.
+			remainingCount = callIndex
+			cluster.getDiskError = func() error {
+				if remainingCount--; remainingCount < 0 {
+					return errKilled
+				}
+				return nil
+			}
+			_ = stripefs.PrepareAcceptance(disks)
+			cluster.disableFaults()
+			for _, runStep := range []func([]disk.Disk) error{stripefs.PrepareAcceptance, stripefs.Recover, stripefs.AcceptDisks} {
+				requireNoError(t, stripefs.RunWithReserves(func() error { return runStep(disks) }, disks...))
+			}
+			cluster.killAllServers()
+			cluster.repairDisks()
+			var actual []string
+			client = stripefs.NewClient(cluster)
+			for _, name := range testutil.RequireValue(client.ListPath("/lost+found"))(t) {
+				actual = append(actual, describeTree(t, client, "/lost+found/"+name))
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("%d free inodes, disk call %d: /lost+found has %q, expected %q", freeCount, callIndex, actual, expected)
 			}
 		}
-		return nil
 	}
-	requireNoError(t, acceptCopy(100))
-	testutil.ExpectKnownBug(t, "the acceptance of an earlier copy fails if metadata0 has no free inode", acceptCopy(0))
 }

@@ -115,11 +115,7 @@ func (g *nameGraph) linkLostObject(disks []disk.Disk, entry Entry) error {
 		parent.name += "+"
 	}
 	if g.directories[RootID][parent.name].Kind == disk.Absent {
-		id := newID(0, 1, 0, 0) // No server allocates from epoch 0.
-		for g.reachable[id] || g.directories[id] != nil {
-			id += idsPerSequenceNumber
-		}
-		if err := g.storeEntry(disks, parent, Entry{ID: id, Kind: disk.Directory}); err != nil {
+		if err := g.storeEntry(disks, parent, g.newDirectoryEntry(0)); err != nil {
 			return err
 		}
 	}
@@ -127,10 +123,43 @@ func (g *nameGraph) linkLostObject(disks []disk.Disk, entry Entry) error {
 	for g.directories[name.directory][name.name].Kind != disk.Absent {
 		name.name += "+"
 	}
+	err := g.storeEntry(disks, name, entry)
+	if !isOutOfSpace(err) {
+		return err
+	}
+	if name.directory, err = g.relocateDirectory(disks, parent); err != nil {
+		return err
+	}
 	return g.storeEntry(disks, name, entry)
 }
 
-// storeEntry adds name, whose directory is reachable. The first sync of Recover makes it durable before anything is deleted.
+// newDirectoryEntry returns an unused directory on server.
+func (g *nameGraph) newDirectoryEntry(server int) Entry {
+	id := newID(0, 1, 0, server) // No server allocates from epoch 0.
+	for g.reachable[id] || g.directories[id] != nil {
+		id += idsPerSequenceNumber
+	}
+	return Entry{ID: id, Kind: disk.Directory}
+}
+
+// relocateDirectory replaces the directory at name by a copy on the other metadata server, and returns the ID of that.
+// After an interruption the root reaches one of the two with all entries, and removeUnreachableDuplicates empties the other.
+func (g *nameGraph) relocateDirectory(disks []disk.Disk, name link) (ID, error) {
+	original := g.directories[name.directory][name.name].ID
+	server := getBackupServer(original.GetServer())
+	replacement := g.newDirectoryEntry(server)
+	for _, child := range slices.Sorted(maps.Keys(g.directories[original])) {
+		if err := g.storeEntry(disks, link{replacement.ID, child}, g.directories[original][child]); err != nil {
+			return 0, err
+		}
+	}
+	if err := disks[server].Syncfs(); err != nil {
+		return 0, fmt.Errorf("%s: %w", GetServerName(server), err)
+	}
+	return replacement.ID, g.storeEntry(disks, name, replacement)
+}
+
+// storeEntry sets name, whose directory is or becomes reachable. The first sync of Recover makes it durable before anything is deleted.
 func (g *nameGraph) storeEntry(disks []disk.Disk, name link, entry Entry) error {
 	server := name.directory.GetServer()
 	local, localPath := disks[server], getEntryPath(name.directory, name.name)

@@ -38,6 +38,10 @@ func (s *restartableServer) hasReserve() bool {
 	return kind == disk.File && err == nil
 }
 
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 var errReleaseNotSynced = errors.New("syncfs has failed after the unlink of " + reservePath)
 
 // runWithReserve is RunWithReserves for a server that continues to run. An active one allocates its reserve again.

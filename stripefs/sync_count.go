@@ -1,8 +1,10 @@
 package stripefs
 
+import "slices"
+
 // A snapshot of a running server differs from its directory after a kill only in what the server has synced since. So a
 // server from StartProcess durably counts its syncs, and before the call returns a metadata server other than itself durably
-// records the count. A storage server also stores the counts that the client of a sync has seen.
+// records the count. Those of a sync of chunks are recorded by both metadata servers, and by all storage servers that took part.
 //
 // A count is durable on its own server before any other learns it, so no crash leaves a server behind the record of another.
 
@@ -42,4 +44,19 @@ func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope) {
 	if s.hasUncountedSync = false; s.isMetadataServer() {
 		s.syncCount.setValue(noGroup, struct{}{}, record.SyncCounts[s.index])
 	}
+}
+
+// addCountRecorders extends envelopes, which confirm the syncs among accesses, by one for each other server that records their counts.
+func (c *connection) addCountRecorders(envelopes []requestEnvelope, accesses []chunkAccess) []requestEnvelope {
+	if c.syncCounts == (generationVector{}) {
+		return envelopes
+	}
+	for server := range ServerCount {
+		hasSynced := slices.ContainsFunc(accesses, func(access chunkAccess) bool { return access.Server == server })
+		isAddressed := slices.ContainsFunc(envelopes, func(envelope requestEnvelope) bool { return envelope.server == server })
+		if !isAddressed && (server < MetadataServerCount || hasSynced && len(accesses) > 1) {
+			envelopes = append(envelopes, requestEnvelope{server: server, Command: confirmSyncCommand})
+		}
+	}
+	return envelopes
 }

@@ -1,7 +1,6 @@
 package stripefs_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -94,19 +93,28 @@ func TestPowerLossAtAnyDiskCallLeavesNoEarlierCopy(t *testing.T) {
 	}
 }
 
-// Nine other storage servers take part in the sync, and record only the counts of the metadata servers.
+// Each set omits one server that has taken part in the overwrite, whose backup is on metadata1.
 func TestSnapshotsOfTwoServersAreRefused(t *testing.T) {
 	t.Parallel()
-	cluster := startFaultyCluster(t, stripefs.DefaultModel)
-	runCalls(t, stripefs.NewClient(cluster), newWideCreateCall("/file"), newSyncedWriteCall("/file", 0, 1<<20),
-		newSyncedWriteCall("/file", 1, 1<<20-1))
-	swapDisks := cluster.copyDisks(0, 5)
-	runCalls(t, stripefs.NewClient(cluster), newSyncedWriteCall("/file", 3, 1<<20-3))
-	cluster.killAllServers()
-	swapDisks()
-	var violation error
-	if stripefs.CheckDiskAges(cluster.listDisks()) == nil {
-		violation = errors.New("the snapshots of metadata0 and storage3 lack a synced overwrite, and are accepted")
+	const size = 1 << 20
+	for _, scenario := range []struct {
+		copied []int
+		length int
+	}{
+		{[]int{0, 5}, size - 3},
+		{[]int{0, 1, 5}, size - 3},
+		{allServers[:stripefs.ServerCount-1], size - 3},
+		{append([]int{0}, allServers[stripefs.MetadataServerCount:]...), 10},
+		{allServers[1:], 10},
+	} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		runCalls(t, stripefs.NewClient(cluster), newWideCreateCall("/file"), newSyncedWriteCall("/file", 0, size), newSyncedWriteCall("/file", 1, size-1))
+		swapDisks := cluster.copyDisks(scenario.copied...)
+		runCalls(t, stripefs.NewClient(cluster), newSyncedWriteCall("/file", 3, scenario.length))
+		cluster.killAllServers()
+		swapDisks()
+		if stripefs.CheckDiskAges(cluster.listDisks()) == nil {
+			t.Errorf("the snapshots of the servers %v lack a synced overwrite of %d bytes, and are accepted", scenario.copied, scenario.length)
+		}
 	}
-	testutil.ExpectKnownBug(t, "snapshots of a storage server and its recording metadata server are accepted", violation)
 }

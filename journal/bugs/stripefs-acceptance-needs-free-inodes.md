@@ -1,7 +1,10 @@
-# `recover --accept-earlier-copy` fails if metadata0 has no free inode
+# `recover --accept-earlier-copy` failed if metadata0 had no free inode
 
-- **Status:** open; no fix was attempted.
 - **Found by:** the independent test of stripefs at 888527fd.
-- **Symptom:** each run fails with `ENOSPC`, and jobs are refused because of the copy, so none can free space.
-- **Cause:** `linkLostObject` needs two inodes for `/lost+found` and one for each object, before `Recover` frees any. The reserve has one.
-- **Test:** `TestAcceptanceNeedsNoFreeInode` is expected to fail.
+- **Symptom:** each run failed with `ENOSPC`, and jobs were refused because of the copy, so none could free space.
+- **Cause:** `linkLostObject` needed two inodes on metadata0 for `/lost+found` and one for each object, before `Recover` frees any. The reserve has one.
+- **Fix:** if the server of that directory is full, the directory is copied to the other one and synced, and the root's entry is then set to the copy. So metadata0 needs only
+  the inode of that entry, which the reserve provides.
+- **What remains:** if both servers are full, the command fails and loses nothing. The earlier copy then has to be put on a larger disk.
+- **Cost:** none unless a disk is full.
+- **Test:** `TestAcceptanceNeedsNoFreeInode`.

@@ -11,8 +11,7 @@
 - **What cannot be fixed:** if all servers that took part in the later syncs are copied back to one instant, the 12 directories equal those of a cluster that was killed
   at that instant, which must open. Each further witness costs a sync, and copies of all 12 would still pass. A file-by-file copy of a running server can pair a later
   `/format` with earlier chunks; only checksums of all data would show that.
-- **What is open, but could be fixed** (the independent test of stripefs at 5f93bed4): the code accepts more than that. After an `fsync` of 10 stripes, snapshots of only the file's
-  metadata server and one storage server pass, because the other nine do not record that server's count (`TestSnapshotsOfTwoServersAreRefused`). That needs another round of syncs.
+- **What is open, but could be fixed** (see also stripefs-snapshots-of-two-servers.md and stripefs-file-by-file-copy.md):
   A server that cannot store its count still acknowledges the sync. Only `fsync_dir`, which frees space, needs that; `fsync` could fail, or the count could use the reserve.
 - **Rejected:** an unsynced count, because a power loss sets it back as a copy does. Checksums of synced writes in the tables, because a later overwrite or a kill of both metadata servers discards them.
 - **Cost:** in `stripefs serve`, each request that syncs adds one sync on its server and one on a metadata server. An `fsync` of n stripes makes 2n + 4 syncs instead of n + 1,
