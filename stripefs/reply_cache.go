@@ -73,7 +73,7 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	}
 	// The answer to a request that can change a file is final even if it has not, because a copy of it may arrive later.
 	canChange := s.isMetadataServer() && len(listChangedPaths(in)) > 0
-	if reply.IsAborted = isAbortable(envelope, in) || envelope.IsFromHelper && s.replacesFile(in); reply.IsAborted {
+	if reply.IsAborted = s.isAbortable(envelope, in); reply.IsAborted {
 		reply.message = encodeValue(&response{Errno: uint32(syscall.EAGAIN)})
 	} else if err := execute(envelope, in, reply); canChange && !envelope.MustComplete && isDiskError(err) && !stopsServer(err) {
 		reply.Status, reply.message = executedStatus, encodeValue(&response{Errno: uint32(cmp.Or(getErrno(err), syscall.EIO))})
@@ -101,10 +101,10 @@ func (s *restartableServer) executeStep(envelope *requestEnvelope, in *request, 
 	return nil
 }
 
-// isAbortable reports whether a helper asks for a lock or for the first change of an attempt.
-func isAbortable(envelope *requestEnvelope, in *request) bool {
-	return envelope.IsFromHelper && !envelope.MustComplete &&
-		slices.Contains([]operation{opLockEntry, opLockMoves, opRemoveDirectory, opWriteIntent}, in.Operation)
+// isAbortable reports whether a helper asks for a lock, for the first change of an attempt, or for the replacement of a file.
+func (s *restartableServer) isAbortable(envelope *requestEnvelope, in *request) bool {
+	precedesChanges := !envelope.MustComplete && slices.Contains([]operation{opLockEntry, opLockMoves, opRemoveDirectory, opWriteIntent}, in.Operation)
+	return envelope.IsFromHelper && (precedesChanges || s.replacesFile(in))
 }
 
 // isDiskError is false for nil, and for the errors that follow from names and locks, and for the refusal of a move.

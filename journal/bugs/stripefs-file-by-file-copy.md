@@ -8,6 +8,7 @@
   of B's directory that an operator makes after a kill, to move the server to another disk. That one is complete, and must open.
 - **Rejected:**
   - The inode number or birth time of `/format` refuses every copy, also the complete one of B.
+  - Modification times differ between A and B, but no record has them, and a complete copy need not preserve them.
   - A count on each chunk, with their sum in `/format`, narrows the window to the copy of one file, but does not close it. A program that reads the data of a chunk, and after
     the sync its attributes, again produces B's directory. The window is longest for the large files that are most likely being written.
 - **What a fix needs:** a record that depends on the bytes. That is a checksum of each synced block, with a digest of all in `/format`, and a read of all data after each unclean stop.

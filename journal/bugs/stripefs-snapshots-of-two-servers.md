@@ -10,4 +10,5 @@
 - **What is not covered:** a server that took part only without a sync records nothing. So snapshots of both metadata servers are accepted if only `fsync_dir` has followed them.
   A record on a storage server would make each `fsync_dir` wait for that server.
 - **Cost:** an `fsync` of n stripes makes n + 1 more syncs (one if n is 1), concurrently with an existing one. It also needs the other metadata server if nothing has changed.
+  With each sync delayed by 20 ms, one rank is as fast as before. With 8 ranks, an append with `fsync` took 456 ms instead of 390 (507 instead of 437 with 10 stripes), and an overwrite 236 instead of 177.
 - **Test:** `TestSnapshotsOfTwoServersAreRefused`.

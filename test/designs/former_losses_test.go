@@ -27,7 +27,7 @@ var formerLosses = []mutants.Mutant{
 	},
 	{
 		Name: "barrier-omits-job-boots", Description: "a rank whose first call follows a loss reads the lost bytes of its own job",
-		Edits:    []overlay.Edit{{File: "stripefs/client_network.go", Function: "gatherWithJobBoots", Old: "network.lowerJobBoots(boots)"}},
+		Edits:    []overlay.Edit{{File: "stripefs/client_network.go", Function: "gatherWithJobBoots", Old: "network.lowerJobBoots(header.JobBoots)"}},
 		Workload: "read_after_barrier.star", Flags: []string{"--faults", "server-restart"},
 		Expected: "application", Title: "check failed if a storage server restarts",
 	},
