@@ -91,6 +91,22 @@ func TestRemovalDeletesChunksOfFailedWrite(t *testing.T) {
 	}
 }
 
+func TestWriteToRemovedFileLeavesNoChunks(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	client := stripefs.NewClient(cluster)
+	runCalls(t, client, newCreateCall("/file"))
+	file := testutil.RequireValue(client.LookupPath("/file"))(t)
+	runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/file"))
+	requireError(t, client.Write(file, []byte("data"), 0), syscall.ESTALE.Error())
+	runCalls(t, client, (*stripefs.Client).SyncAll)
+	var violation error
+	if leaks := listLeaks(t, cluster.listDisks()); leaks != nil {
+		violation = fmt.Errorf("%v remain, expected none", leaks)
+	}
+	testutil.ExpectKnownBug(t, "the chunks of a write to a removed file remain until recover", violation)
+}
+
 // Each disk call of the sync fails in turn. Without a repetition, only the file with the error may remain.
 func TestDeletionContinuesAfterDiskError(t *testing.T) {
 	t.Parallel()

@@ -8,5 +8,6 @@
   repeats a failed deletion in its next `fsync_dir`.
 - **Rejected:** the removal of all stripes, because that of a small file would then need all storage servers.
 - **What remains:** a write that returns `ESTALE`, and a failed deletion whose client ends, leave chunks until `recover`.
+  That writer cannot delete them, because it does not know whether the removal is durable. `TestWriteToRemovedFileLeavesNoChunks` is expected to fail.
 - **Cost:** none without a failed write.
 - **Test:** `TestRemovalDeletesChunksOfFailedWrite`, `TestDeletionContinuesAfterDiskError`.
