@@ -150,8 +150,8 @@ func (s *sourceSet) findLaterStore(selected LedgerCopy, content *ledger.Ledger) 
 	claimsToBeCurrent := slices.ContainsFunc(s.ledgers, func(c LedgerCopy) bool { return len(c.Members) > 0 })
 	for _, directory := range s.blobDirectories {
 		revision, _ := blobstore.ReadRevision(directory) // An unreadable file proves nothing.
-		if claimsToBeCurrent && revision > selected.Snapshot.Position.Index ||
-			content.HasDivergedFrom(client.ReadObservation(directory, s.clusterID)) {
+		observed := client.ReadObservation(directory, s.clusterID)
+		if claimsToBeCurrent && max(revision, observed.Revision) > selected.Snapshot.Position.Index || content.HasDivergedFrom(observed) {
 			return directory
 		}
 	}

@@ -104,7 +104,11 @@ func TestStoreWithALaterRevisionShowsAnOutdatedCopy(t *testing.T) {
 		}
 		return directory
 	}
-	equal, later := createStore("1"), createStore("2")
+	equal, later, observer := createStore("1"), createStore("2"), createStore("1")
+	observation := []byte(`{"version": 1, "cluster_id": "cluster", "leadership_id": "a", "revision": 2}`)
+	if err := os.WriteFile(filepath.Join(observer, "ledger-observation.json"), observation, 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for name, test := range map[string]struct {
 		directories []string
 		expected    string
@@ -112,6 +116,8 @@ func TestStoreWithALaterRevisionShowsAnOutdatedCopy(t *testing.T) {
 		"current ledgers":              {[]string{first, second, equal}, ""},
 		"later storage node":           {[]string{first, second, equal, later}, later},
 		"later coordinator, no ledger": {[]string{first, second, filepath.Dir(later)}, later},
+		"later observation":            {[]string{first, second, observer}, observer},
+		"backup and later observation": {[]string{backup, observer}, ""},
 		"damaged revision":             {[]string{first, second, createStore("?")}, ""},
 		"backup and storage node":      {[]string{backup, later}, ""},
 	} {
