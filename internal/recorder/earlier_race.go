@@ -119,11 +119,14 @@ func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *tim
 		lastErrorSite = reversedRank.getErrorSite()
 		for index := range reversedRank.timeouts {
 			ended := &reversedRank.timeouts[index]
-			if !slices.ContainsFunc(reversed.listToleratedIDs(reversedRank, ended, rank.index), func(id uint64) bool { return slices.Contains(ids, id) }) {
+			hasEqualID := func(level tolerance) bool {
+				return slices.ContainsFunc(reversed.listToleratedIDs(reversedRank, ended, rank.index, level), func(id uint64) bool { return slices.Contains(ids, id) })
+			}
+			if !hasEqualID(fullTolerance) {
 				continue
 			}
-			if isFound, err := reversed.toleratesTimeout(reversedRank, ended, runProbe.extendProbe(pauseStep, newRestriction)); err != nil || isFound {
-				return isFound, err
+			if level, err := reversed.findTolerance(reversedRank, ended, runProbe.extendProbe(pauseStep, newRestriction)); err != nil || hasEqualID(level) {
+				return err == nil, err
 			}
 		}
 		return false, nil

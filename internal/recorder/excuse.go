@@ -185,11 +185,30 @@ func (e steppedExecution) listAwaitedChanges(rank *tracedRank, candidate *timeou
 	return awaited
 }
 
+// listChangesOfEarlierStages returns the changes that the recursion of candidate has seen with the call of its last attempt. In a loop,
+// isPolled orders those.
+func (e steppedExecution) listChangesOfEarlierStages(rank *tracedRank, candidate *timeout) (seen []int) {
+	if candidate.loop != nil {
+		return nil
+	}
+	frames := describeFrames(rank.observations[candidate.end-1].site)
+	for _, observed := range rank.observations[:candidate.end] {
+		if describeFrames(observed.site) != frames {
+			continue
+		}
+		for _, read := range e.listReads(observed) {
+			seen = append(seen, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change > read })...)
+		}
+	}
+	return seen
+}
+
 // hasOtherCause reports whether one of the first end observations of rank has a race that candidate has not waited for, and
 // for which no tolerated timeout could show that the error needs it.
 func (e steppedExecution) hasOtherCause(rank *tracedRank, candidate *timeout, end int) bool {
 	awaited := e.listAwaitedChanges(rank, candidate)
 	limits := e.listFirstSteps(awaited)
+	awaited = append(awaited, e.listChangesOfEarlierStages(rank, candidate)...)
 	isAwaited := func(change int) bool { return !candidate.isRepetition && slices.Contains(awaited, change) }
 	isReversible := func(change int) bool { return change < limits[e.steps[change].Rank] }
 	site := rank.getErrorSite()
@@ -308,7 +327,36 @@ func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFu
 			return true, nil
 		}
 	}
+	for index, current := range ended {
+		if isAvoided, err := e.isAvoidedByLaterIteration(e.ranks[index], current, runProbe); err != nil || isAvoided {
+			return isAvoided, err
+		}
+	}
 	return false, nil
+}
+
+// isAvoidedByLaterIteration reports whether all ranks end without an error or a timeout of rank if the whole last iteration of ended,
+// which may be nil, is delayed. That iteration may take a lock before its attempt, so a delay of the attempt blocks the other ranks.
+func (e steppedExecution) isAvoidedByLaterIteration(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	if ended == nil || ended.loop == nil {
+		return false, nil
+	}
+	pauseStep := 0
+	for count := 0; e.steps[pauseStep].Rank != rank.index || count < ended.loop.lastStepCount; pauseStep++ {
+		if e.steps[pauseStep].Rank == rank.index {
+			count++
+		}
+	}
+	isOwnChange := func(step ClassStep) bool { return step.isChange && step.Rank == rank.index }
+	if firstRead := rank.observations[ended.lastStart].steps[0]; firstRead < pauseStep || !slices.ContainsFunc(e.steps[pauseStep:firstRead], isOwnChange) {
+		return false, nil
+	}
+	probed, err := runProbe(pauseStep, newDelayRestriction(rank.index))
+	if err != nil {
+		return false, err
+	}
+	return !slices.ContainsFunc(probed.ranks, func(other *tracedRank) bool { return !other.hasReturned || other.result != nil }) &&
+		!slices.ContainsFunc(probed.ranks[rank.index].timeouts, func(later timeout) bool { return later.end > ended.lastStart }), nil
 }
 
 // findExcusedRanks returns the processes whose errors are timeouts or report one, if a timeout of the execution is

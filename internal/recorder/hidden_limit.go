@@ -32,8 +32,8 @@ func (t *tracedRank) getErrorSite() Site {
 	return Site{}
 }
 
-// addHiddenTimeout adds a timeout for the last retries of rank if a probe in which their results stay those of the first has
-// a timeout after equally many of them, and then the same error.
+// addHiddenTimeout adds a timeout for the last retries of rank if a probe in which their results stay the same has a timeout after
+// no more attempts, and then the same error. One probe keeps the results of the first retry, and one has the last results at once.
 func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunction) error {
 	if isRefusedCall, isExplicit := rank.classifyError(); !isRefusedCall && !isExplicit {
 		return nil
@@ -45,35 +45,54 @@ func (e steppedExecution) addHiddenTimeout(rank *tracedRank, runProbe probeFunct
 	first, last := retries[0], retries[len(retries)-1]
 	isChange := func(step ClassStep) bool { return step.isChange && step.Rank != rank.index }
 	pauseStep, lastSteps := rank.observations[first].steps[0], rank.observations[len(rank.observations)-1].steps
-	if slices.ContainsFunc(rank.timeouts, func(known timeout) bool { return known.end > last }) ||
-		!slices.ContainsFunc(e.steps[pauseStep:lastSteps[len(lastSteps)-1]], isChange) {
+	endStep := lastSteps[len(lastSteps)-1]
+	endsRetries := func(known timeout) bool {
+		hasGoneOn := known.recursionDepth > 0 && known.end < len(rank.observations) && rank.observations[known.end].recursion.depth >= known.recursionDepth
+		return known.end > last && !known.hasSucceeded && !hasGoneOn
+	}
+	if slices.ContainsFunc(rank.timeouts, endsRetries) || !slices.ContainsFunc(e.steps[pauseStep:endStep], isChange) {
 		return nil
 	}
-	probed, err := runProbe(pauseStep, newPreferenceRestriction(rank.index))
-	if err != nil {
-		return err
-	}
-	repeated := probed.ranks[rank.index]
-	hasKey := func(observed observation) bool {
-		return observed.observationKey == rank.observations[first].observationKey
-	}
-	// A recursion that gets further in its last attempt has the error at a greater depth.
-	if describeFrames(repeated.getErrorSite()) != describeFrames(rank.getErrorSite()) ||
-		repeated.countCalls(rank.observations[first], 0) != rank.countCalls(rank.observations[first], 0) {
-		return nil
-	}
-	for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
-		end := len(rank.observations) - (len(repeated.observations) - cause.end)
-		if end > last && slices.ContainsFunc(cause.awaited, func(index int) bool { return hasKey(repeated.observations[index]) }) {
+	for _, current := range []reversal{{rank.index, pauseStep, 0}, {rank.index, pauseStep, endStep}} {
+		probed, err := runProbe(pauseStep, e.newReversalRestriction(current, e.listFirstSteps(nil), newPreferenceRestriction(rank.index)))
+		if err != nil {
+			return err
+		}
+		repeated := probed.ranks[rank.index]
+		// A recursion that gets further in its last attempt has the error at a greater depth.
+		if describeFrames(repeated.getErrorSite()) != describeFrames(rank.getErrorSite()) {
+			continue
+		}
+		for cause := range newSteppedExecution(probed).listCausingTimeouts(repeated) {
+			end := len(rank.observations) - (len(repeated.observations) - cause.end)
+			if end <= last {
+				continue
+			} else if !rank.hasUsedLimit(repeated, cause, first) {
+				return nil
+			}
 			added := timeout{start: min(cause.start, first), lastStart: last, end: end, isInferred: true, isIdle: cause.isIdle, isRepetition: cause.isRepetition}
 			if cause.loop != nil {
 				added.loop = rank.findLoop(cause.loop)
 			}
-			rank.timeouts = append(rank.timeouts, rank.copyAttempts(added, last, repeated, cause))
-			break
+			if added = rank.copyAttempts(added, last, repeated, cause); len(added.awaited) > 0 {
+				rank.timeouts = append(rank.timeouts, added)
+				return nil
+			}
 		}
 	}
 	return nil
+}
+
+// hasUsedLimit reports whether cause, a timeout of repeated, belongs to the loop or the recursion of the observation of t at
+// firstRetry, and has no more attempts than t has made.
+func (t *tracedRank) hasUsedLimit(repeated *tracedRank, cause *timeout, firstRetry int) bool {
+	if cause.loop != nil {
+		loop := t.findLoop(cause.loop)
+		return loop != nil && loop.firstObservation <= firstRetry && cause.end > firstRetry && loop.attemptCount >= cause.loop.attemptCount
+	}
+	firstStep := t.observations[firstRetry].steps[0]
+	depth := repeated.findGreatestDepth(firstStep)
+	return cause.end > firstRetry && repeated.observations[cause.end-1].recursion.depth <= depth && t.findGreatestDepth(firstStep) >= depth
 }
 
 // hasReachedLimit is false for a repeated round of a recursion that has then ended by a result. If further rounds follow candidate,

@@ -2,8 +2,8 @@ package recorder
 
 import (
 	"fmt"
+	"path"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,12 +32,14 @@ func describeFrames(site Site) string {
 
 // timeoutIDs identify a timeout of one rank in one phase by its last iteration.
 type timeoutIDs struct {
-	// byResults also has the last two results of each attempt that can end the loop. A last attempt can succeed, so only a futile
-	// iteration is identified without them, by byCalls.
-	byResults, byCalls uint64
+	// byResults has its calls, and the last two results of each attempt that can end the loop.
+	byResults uint64
 	// byAttempt has an element for each call. It serves for an inferred limit, which may be the normal end of a loop that samples
 	// a result, or that reads until two results agree.
 	byAttempt []uint64
+	// beforeLateResult is byResults for an error that precedes each further test of the awaited result. It also has the number of
+	// the rank's earlier timeouts of that call.
+	beforeLateResult uint64
 }
 
 // getTimeoutIDs returns the IDs that ended, a timeout of rank, has for the rank at rankIndex.
@@ -58,8 +60,14 @@ func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIn
 	}
 	slices.Sort(calls)
 	slices.Sort(results)
-	ids.byCalls = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls)))
-	ids.byResults = xxh3.HashStringSeed(fmt.Sprint(slices.Compact(results)), ids.byCalls)
+	ids.byResults = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls), slices.Compact(results)))
+	earlierCount, lastCall := 0, describeAttempt(rank.observations[ended.end-1])
+	for _, earlier := range rank.timeouts {
+		if earlier.end <= ended.start && describeAttempt(rank.observations[earlier.end-1]) == lastCall {
+			earlierCount++
+		}
+	}
+	ids.beforeLateResult = xxh3.HashStringSeed(fmt.Sprint(earlierCount), ids.byResults)
 	return ids
 }
 
@@ -73,24 +81,47 @@ func (t *timeout) isDecisive(index int) bool {
 // listExcusingIDs returns the IDs of which none may be tolerated if ended excuses an error of rank.
 func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []uint64 {
 	ids := e.getTimeoutIDs(rank, ended, rank.index)
+	listed := []uint64{ids.byResults}
 	if ended.isInferred {
-		return append(ids.byAttempt, ids.byResults)
+		listed = append(ids.byAttempt, ids.byResults)
 	}
-	return []uint64{ids.byResults, ids.byCalls}
+	if !e.hasFurtherTest(rank, ended) {
+		listed = append(listed, ids.beforeLateResult)
+	}
+	return listed
 }
 
-// listToleratedIDs returns the IDs for the rank at rankIndex that are tolerated if rank tolerates ended.
-func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, rankIndex int) []uint64 {
-	if !rank.hasReturned || rank.result != nil || ended.hasSucceeded {
+// hasFurtherTest reports whether an observation of rank after ended could see the awaited result.
+func (e steppedExecution) hasFurtherTest(rank *tracedRank, ended *timeout) bool {
+	if ended.end == len(rank.observations) {
+		return false
+	}
+	awaited := e.listAwaitedChanges(rank, ended)
+	return slices.ContainsFunc(rank.observations[ended.end:], func(later observation) bool {
+		hasRelatedPath := func(attempt observation) bool {
+			return attempt.path == later.path || path.Dir(attempt.path) == later.path || attempt.path == path.Dir(later.path)
+		}
+		readsAwaited := func(read int) bool {
+			return slices.ContainsFunc(awaited, func(change int) bool { return schedule.HasConflict(e.accesses[change], e.accesses[read]) })
+		}
+		return slices.ContainsFunc(rank.observations[ended.start:ended.end], hasRelatedPath) || slices.ContainsFunc(e.listReads(later), readsAwaited)
+	})
+}
+
+// listToleratedIDs returns the IDs for the rank at rankIndex that are tolerated if rank has that level of tolerance for ended.
+func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, rankIndex int, level tolerance) []uint64 {
+	if !rank.hasReturned || rank.result != nil || ended.hasSucceeded || level == noTolerance {
 		return nil
 	}
 	switch ids := e.getTimeoutIDs(rank, ended, rankIndex); {
+	case level == toleranceUntilTest:
+		return []uint64{ids.beforeLateResult}
 	case ended.isRepetition || !ended.isInferred && !ended.isFutile:
 		return []uint64{ids.byResults}
 	case ended.isInferred:
 		return ids.byAttempt
 	default:
-		return append(ids.byAttempt, ids.byResults, ids.byCalls)
+		return append(ids.byAttempt, ids.byResults)
 	}
 }
 
@@ -128,45 +159,67 @@ func (e steppedExecution) findLateResult(rank *tracedRank, ended *timeout) (inde
 	return -1, nil
 }
 
-// toleratesTimeout takes a timeout of a rank that has ended without an error. A late result makes up for the timeout, unless the
+// tolerance says which errors a timeout of a rank without an error refutes as consequences of the limit alone.
+type tolerance uint8
+
+const (
+	// noTolerance is that of a rank that has made up for the timeout with a test that only follows a timeout.
+	noTolerance tolerance = iota
+	// toleranceUntilTest is that of a rank that has got the result from a test that it also makes after a success. Until that test,
+	// it has gone on without the result.
+	toleranceUntilTest
+	fullTolerance
+)
+
+// findTolerance takes a timeout of a rank that has ended without an error. A late result makes up for the timeout, unless the
 // rank gets it from another loop that retries it and also runs after a success, or has waited for a later change.
-func (e steppedExecution) toleratesTimeout(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runProbe probeFunction) (tolerance, error) {
 	index, changes := e.findLateResult(rank, ended)
 	if index < 0 {
-		return true, nil
+		return fullTolerance, nil
 	}
 	late, racing := rank.observations[index], e.listRacingChangesSince(rank, ended.end, index)
 	if !slices.ContainsFunc(changes, func(change int) bool { return slices.Contains(racing, change) }) {
-		return true, nil
+		return fullTolerance, nil
 	}
 	call := describeAttempt(late)
 	isLateCall := func(observed observation) bool {
 		return observed.path == late.path && describeAttempt(observed) == call
 	}
 	attempts := rank.observations[ended.lastStart:ended.end]
-	runDelayed := sync.OnceValues(func() (*recorder, error) {
-		return runProbe(rank.observations[ended.start].steps[0], newDelayRestriction(rank.index))
-	})
+	probed, err := runProbe(rank.observations[ended.start].steps[0], newDelayRestriction(rank.index))
+	if err != nil {
+		return noTolerance, err
+	}
+	delayed, attemptCall := probed.ranks[rank.index], describeAttempt(attempts[0])
 	// A loop without another exit waits for a result only if it then stops reading.
-	if ended.isRepetition {
-		attemptCall := describeAttempt(attempts[0])
-		delayed, err := runDelayed()
-		if err != nil || delayed.ranks[rank.index].hasRetried(func(observed observation) bool { return describeAttempt(observed) == attemptCall }) {
-			return true, err
-		}
+	if ended.isRepetition && delayed.hasRetried(func(observed observation) bool { return describeAttempt(observed) == attemptCall }) {
+		return fullTolerance, nil
 	}
 	if slices.ContainsFunc(attempts, isLateCall) {
-		return false, nil
+		if ended.loop != nil && delayed.hasLaterLoop(ended.loop, isLateCall) {
+			return toleranceUntilTest, nil
+		}
+		return noTolerance, nil
+	}
+	if !slices.ContainsFunc(delayed.observations, isLateCall) {
+		return noTolerance, nil
 	}
 	if !late.isPolled {
 		probed, err := runProbe(attempts[0].steps[0], newPreferenceRestriction(rank.index))
 		isRetry := func(observed observation) bool { return observed.name == late.name && isLateCall(observed) }
 		if err != nil || !probed.ranks[rank.index].hasRetried(isRetry) {
-			return false, err
+			return toleranceUntilTest, err
 		}
 	}
-	delayed, err := runDelayed()
-	return err == nil && slices.ContainsFunc(delayed.ranks[rank.index].observations, isLateCall), err
+	return fullTolerance, nil
+}
+
+// hasLaterLoop reports whether the loop of other, which belongs to another execution, runs again, before a matching observation.
+func (a *awaitState) hasLaterLoop(other *Loop, isMatch func(observation) bool) bool {
+	return slices.ContainsFunc(a.loops, func(loop *Loop) bool {
+		return loop.id == other.id && loop.firstStepCount > other.firstStepCount && slices.ContainsFunc(a.observations[loop.firstObservation:], isMatch)
+	})
 }
 
 // hasRetried reports whether a loop or a recursion has repeated an observation for which isMatch holds.
@@ -182,17 +235,17 @@ func (e steppedExecution) addToleratedTimeouts(result schedule.Result, runProbe 
 	for _, rank := range e.ranks {
 		for index := range rank.timeouts {
 			ended := &rank.timeouts[index]
-			if !slices.ContainsFunc(e.listToleratedIDs(rank, ended, rank.index), isNew) {
+			if !slices.ContainsFunc(e.listToleratedIDs(rank, ended, rank.index, fullTolerance), isNew) {
 				continue
 			}
-			isTolerated, err := e.toleratesTimeout(rank, ended, runProbe)
+			level, err := e.findTolerance(rank, ended, runProbe)
 			if err != nil {
 				return err
 			}
 			phases := result.Phases[:min(e.steps[rank.observations[ended.start].steps[0]].Phase+1, len(result.Phases))]
-			for other := 0; isTolerated && other < len(e.ranks); other++ {
+			for other := 0; level != noTolerance && other < len(e.ranks); other++ {
 				if slices.ContainsFunc(phases, func(phase schedule.PhaseResult) bool { return phase.Groups[other] == phase.Groups[rank.index] }) {
-					for _, id := range e.listToleratedIDs(rank, ended, other) {
+					for _, id := range e.listToleratedIDs(rank, ended, other, level) {
 						result.AddToleratedTimeout(id)
 					}
 				}

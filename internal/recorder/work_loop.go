@@ -14,14 +14,15 @@ import (
 // the result add to those of a wait, whereas a work loop makes equally many in both. If the first probe has the error of t too,
 // it shows nothing, and the search judges that schedule.
 func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (bool, error) {
-	runDelayed := func(observationIndex int) (*tracedRank, error) {
-		probed, err := runProbe(t.observations[observationIndex].steps[0], newDelayRestriction(t.index))
+	runDelayed := func(pauseStep int) (*tracedRank, error) {
+		probed, err := runProbe(pauseStep, newDelayRestriction(t.index))
 		if err != nil {
 			return nil, err
 		}
 		return probed.ranks[t.index], nil
 	}
-	early, err := runDelayed(candidate.start)
+	first := t.findFirstAttempt(candidate)
+	early, err := runDelayed(t.observations[first].steps[0])
 	if err != nil || early.getErrorSite() == t.getErrorSite() {
 		return false, err
 	}
@@ -32,13 +33,13 @@ func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (boo
 			return false, nil
 		}
 	}
-	counters := slices.DeleteFunc(t.listAttemptCounters(candidate), func(countAttempts attemptCounter) bool {
+	counters := slices.DeleteFunc(t.listAttemptCounters(candidate, first), func(countAttempts attemptCounter) bool {
 		return countAttempts(early) < countAttempts(t)
 	})
 	if len(counters) == 0 {
 		return false, nil
 	}
-	late, err := runDelayed(candidate.lastStart)
+	late, err := runDelayed(t.observations[candidate.lastStart].steps[0])
 	return err == nil && slices.ContainsFunc(counters, func(countAttempts attemptCounter) bool {
 		return countAttempts(late) == countAttempts(early)
 	}), err
@@ -47,8 +48,26 @@ func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (boo
 // attemptCounter returns the number of attempts that one loop or recursion makes in the execution of rank.
 type attemptCounter func(rank *tracedRank) int
 
-// listAttemptCounters returns one counter for a loop. A recursion has no iterations, so it gets one for each retried call.
-func (t *tracedRank) listAttemptCounters(candidate *timeout) (counters []attemptCounter) {
+// findFirstAttempt returns the index of the first observation of the loop of candidate. The timeout of a recursion lacks the rounds
+// that have other results, so this adds those with a call of its last round.
+func (t *tracedRank) findFirstAttempt(candidate *timeout) int {
+	first, lastRound := candidate.start, t.observations[candidate.lastStart:candidate.end]
+	for index := first - 1; candidate.loop == nil && index >= 0; index-- {
+		current, nextDepth := t.observations[index], t.observations[index+1].recursion.depth
+		isRetried := slices.ContainsFunc(lastRound, current.hasSameCall)
+		if nextDepth == 0 && !isRetried || current.recursion.depth > nextDepth {
+			break
+		}
+		if isRetried {
+			first = index
+		}
+	}
+	return first
+}
+
+// listAttemptCounters returns one counter for a loop. A recursion has no iterations, so it gets one for each call that it has
+// retried since the observation at first.
+func (t *tracedRank) listAttemptCounters(candidate *timeout, first int) (counters []attemptCounter) {
 	if candidate.loop != nil {
 		return []attemptCounter{func(rank *tracedRank) int {
 			if loop := rank.findLoop(candidate.loop); loop != nil {
@@ -57,7 +76,7 @@ func (t *tracedRank) listAttemptCounters(candidate *timeout) (counters []attempt
 			return 0
 		}}
 	}
-	earlier := t.observations[candidate.start:candidate.lastStart]
+	earlier := t.observations[first:candidate.lastStart]
 	for _, attempt := range t.observations[candidate.lastStart:candidate.end] {
 		if slices.ContainsFunc(earlier, attempt.hasSameCall) {
 			counters = append(counters, func(rank *tracedRank) int { return rank.countCalls(attempt, earlier[0].steps[0]) })

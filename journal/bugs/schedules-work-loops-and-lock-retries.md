@@ -21,6 +21,6 @@
   `TestRemainderInALoopWithoutCallsCausesNoError`.
 - **Open (not tried):**
   - `TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding`. The rule requires the finding for two mirrors, a first request and a final save, where the
-    same wait with the same results is tolerated elsewhere. It does not for a quorum or a required and an optional size, where only `byCalls` is equal.
+    same wait with the same results is tolerated elsewhere.
   - `TestRemainderOfAnExpressionInAMessageAddsNoExecution`. Several remainders need each combination of their values.
   - `TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding`.

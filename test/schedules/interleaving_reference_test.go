@@ -126,8 +126,10 @@ func (r *interleavingReference) newNode(rank int, results []starlark.Value) *cal
 // callOnNames returns the result of a call that has one request.
 func (r *interleavingReference) callOnNames(state *modelState, node *callNode) starlark.Value {
 	var bit uint8
+	lacksParent := false
 	if path, isPath := slices.Concat(node.arguments, starlark.Tuple{starlark.None})[0].(starlark.String); isPath {
 		bit = 1 << (1 + slices.Index(modelNames, string(path[strings.LastIndex(string(path), "/")+1:]))) >> 1
+		lacksParent = strings.HasPrefix(string(path), "/ad/") && !slices.Contains(state.files.listNames(), "ad")
 	}
 	switch isPresent := state.files.names&bit != 0; {
 	case node.name == "exists":
@@ -138,6 +140,8 @@ func (r *interleavingReference) callOnNames(state *modelState, node *callNode) s
 			names = append(names, starlark.String(name))
 		}
 		return names
+	case lacksParent:
+		return modelErrno("no such file or directory")
 	case node.name == "mkdir" && isPresent:
 		return modelErrno("file exists")
 	case node.name == "mkdir" || node.name == "create":

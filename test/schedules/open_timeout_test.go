@@ -3,6 +3,7 @@ package schedules
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -92,6 +93,35 @@ func TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding(t *testing.T) {
 	}
 }
 
+// The same holds for testdata/unrecognized_waits. Each script makes the calls of a work loop, or of a race after a timeout.
+func TestWaitThatResemblesAWorkLoopIsNoFinding(t *testing.T) {
+	t.Parallel()
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/unrecognized_waits/*.star"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
+			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if it resembles a work loop or a race", violation)
+		})
+	}
+}
+
+func TestRecursiveWaitWhoseStagesHaveEqualResultsIsNoFinding(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def wait(io, names, left):
+    if not names:
+        return
+    left or fail("timeout")
+    if names[0] in io.list_dir("/"):
+        return wait(io, names[1:], left)
+    wait(io, names, left - 1)
+def run(io, rank):
+    [io.create("/b"), io.create("/a")] if rank else wait(io, ["a", "b"], 3)
+`
+	_, violation := searchScript(t, source, -1)
+	testutil.ExpectKnownBug(t, "A recursive wait in stages that ends in `fail` can be `FAILED`", violation)
+}
+
 func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
 	t.Parallel()
 	_, violation := searchScript(t, generateWaitingScript(1153).source, 0)
@@ -101,11 +131,17 @@ func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
 // searchScript searches source with schedule.Search.Lead set to lead, until it is complete or a class has a rank error.
 func searchScript(t *testing.T, source string, lead int) (executionCount int, rankError error) {
 	t.Helper()
+	return searchScriptToBound(t, source, lead, math.MaxInt)
+}
+
+// searchScriptToBound is searchScript, but also ends once it has covered preemptionCount preemptions.
+func searchScriptToBound(t *testing.T, source string, lead, preemptionCount int) (executionCount int, rankError error) {
+	t.Helper()
 	servers := testutil.RequireValue(workload.Options{}.GetServers())(t)
 	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
 	classes := loaded.NewJob(t.Context()).NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(servers) })
 	search := schedule.NewSearch(0)
-	for generation := 0; !search.GetBound().IsComplete; {
+	for generation := 0; !search.GetBound().IsComplete && search.GetBound().PreemptionCount < preemptionCount; {
 		// The first task of the unbounded search selects the reductions of both.
 		if search.Lead = -1; generation == search.Generation {
 			search.Lead = lead
@@ -134,14 +170,23 @@ def run(io, rank):
     fail("timeout")
 `
 	expected := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, "index % 4"), -1))(t)
-	for _, message := range []string{`index // 60 % 60, index % 60`, `"." * ((index + 1) % 4)`} {
+	for message, isKnownBug := range map[string]bool{
+		`index // 60 % 60, index % 60`: false, `"." * ((index + 1) % 4)`: false, `"abcd"[(index + 1) % 4]`: false,
+		"0)\n        for name in 'u', 'v':\n            print(name, index % 4":         false,
+		"0)\n        for name in 'u', 'v':\n            print(name, 'abcd'[index % 4]": false,
+		`"abcd"[index % 4], "abc"[index % 3]`:                                          true,
+	} {
 		t.Run(message, func(t *testing.T) {
 			t.Parallel()
 			var violation error
 			if actual := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, message), -1))(t); actual > expected {
 				violation = fmt.Errorf("the search has %d executions, expected %d", actual, expected)
 			}
-			testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if it prints a remainder of an expression", violation)
+			if isKnownBug {
+				testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if a message has two different remainders of its counter", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
 		})
 	}
 }
