@@ -22,5 +22,4 @@
 - **Open (not tried):**
   - `TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding`. The rule requires the finding for two mirrors, a first request and a final save, where the
     same wait with the same results is tolerated elsewhere.
-  - `TestRemainderOfAnExpressionInAMessageAddsNoExecution`. Several remainders need each combination of their values.
   - `TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding`.

@@ -13,16 +13,18 @@ import (
 // hidePeriodicTests replaces the test of each periodic message in a function by 1, and returns the tests.
 func hidePeriodicTests(file *syntax.File) map[*syntax.IfStmt]syntax.Expr {
 	tests := map[*syntax.IfStmt]syntax.Expr{}
-	visitCountedStatements(file, func(statement syntax.Stmt, counter string) {
-		if branch, isBranch := statement.(*syntax.IfStmt); isBranch && isPeriodicMessage(branch, counter) {
-			tests[branch], branch.Cond = branch.Cond, newIntegerLiteral(branch.If, 1)
+	visitCountedLoops(file, func(_ syntax.Stmt, body []syntax.Stmt, counter string) {
+		for _, statement := range listStatements(body) {
+			if branch, isBranch := statement.(*syntax.IfStmt); isBranch && isPeriodicMessage(branch, counter) {
+				tests[branch], branch.Cond = branch.Cond, newIntegerLiteral(branch.If, 1)
+			}
 		}
 	})
 	return tests
 }
 
-// visitCountedStatements calls visit for the result of listStatements of each loop with a counter in a function.
-func visitCountedStatements(file *syntax.File, visit func(statement syntax.Stmt, counter string)) {
+// visitCountedLoops calls visit for each loop with a counter in a function.
+func visitCountedLoops(file *syntax.File, visit func(loop syntax.Stmt, body []syntax.Stmt, counter string)) {
 	visitLoop := func(node syntax.Node) bool {
 		var counter string
 		var body []syntax.Stmt
@@ -34,10 +36,8 @@ func visitCountedStatements(file *syntax.File, visit func(statement syntax.Stmt,
 		case *syntax.WhileStmt:
 			counter, body = findIncrementedName(loop), loop.Body
 		}
-		for _, statement := range listStatements(body) {
-			if counter != "" {
-				visit(statement, counter)
-			}
+		if counter != "" {
+			visit(node.(syntax.Stmt), body, counter)
 		}
 		return true
 	}

@@ -1,0 +1,11 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def run(io, rank):
+    if rank == 0:
+        return touch(io, "/ready")
+    for count in range(8):
+        if io.exists("/ready"):
+            return
+        print("ab"[count % 2], "abc"[count % 4])
+    fail("timeout")
