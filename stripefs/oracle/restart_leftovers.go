@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"lakemoor.example/crashcut/checkpoint"
@@ -72,8 +73,8 @@ func holdsExtent(client *stripefs.Client, extent checkpoint.Extent, data []byte)
 	return cmp.Or(err, readErr) == nil && bytes.Equal(stored, data)
 }
 
-// checkLeftovers requires that the directory does not grow with each step. firstStep and the next one are beyond keep. One of them may
-// leave an object that serves all steps, such as a lock file, but not both.
+// checkLeftovers requires that the directories which hold the data of firstStep and of the next one, both beyond keep, do not both remain.
+// A library may keep other names, such as a record of each step.
 func (r *checkpointRestart) checkLeftovers(session *stripefs.Session, firstStep int64) error {
 	client, tree := session.GetClient(), newSnapshot()
 	root, err := client.LookupPath(r.directory.path)
@@ -82,11 +83,18 @@ func (r *checkpointRestart) checkLeftovers(session *stripefs.Session, firstStep 
 	if cmp.Or(err, listErr) != nil || slices.ContainsFunc(listed, isListed) || tree.addDirectory(client, r.directory.path, root) != nil {
 		return nil
 	}
+	getDataDirectory := func(number int64) string {
+		step := savedStep{number: number, layout: r.getLastStep().layout, ranks: r.getLastStep().ranks}
+		return path.Dir(step.getDataPath(r.directory.path, 0))
+	}
+	if getDataDirectory(firstStep) == getDataDirectory(firstStep+1) {
+		return nil
+	}
 	leftovers := map[int64]string{}
 	for _, name := range slices.Sorted(maps.Keys(tree.entries)) {
 		entry := tree.entries[name]
 		step, isChanged := r.saves.lastSteps[uint64(entry.ID)]
-		if !isChanged || step > firstStep+1 {
+		if !isChanged || step > firstStep+1 || !containsPath(getDataDirectory(step), name) {
 			continue
 		}
 		if entry.Kind == disk.File && session.Unlink(name) == nil || entry.Kind == disk.Directory && session.Rmdir(name) == nil {

@@ -39,7 +39,7 @@ build_target broken skip_truncate.patch
 
 run_check unchanged short_status.star
 [ "$verdict" = PASSED ] || fail_setup "the unchanged build is $verdict, expected PASSED"
-run_check broken status.star --engine explicit --fail-fast
+run_check broken status.star --engine explicit
 grep -q 'the status is damaged' report.txt && [ "$verdict" = FAILED ] || fail_setup "the explicit engine did not reproduce the failure"
 
 run_check broken short_status.star
