@@ -36,4 +36,5 @@ The case kills its coordinators, as a power loss does.
 ## Second reading
 
 A second reader has confirmed the general condition for a fixed membership, and objected that a logged exclusion of D might avoid the wait in the order of the case. The first
-history was then extended to answer that. The case stays an expected failure until a second reader has confirmed the extension.
+history was then extended to answer that. Another reader has confirmed the extension: in the first history only A and B have old disks, D's is intact but unreachable,
+and no message or disk of the four survivors differs from the second. The case requires progress there, so it stays an expected failure.
