@@ -96,6 +96,9 @@ func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout
 			for _, id := range e.listExcusingIDs(rank, candidate) {
 				result.AddExcusingTimeout(id)
 			}
+			if id := e.getTimeoutIDs(rank, candidate, rank.index).byCalls; !result.Task.IsTolerated(id) {
+				result.AddExcusingTimeout(id)
+			}
 		}
 		return candidate, nil
 	}
@@ -116,6 +119,11 @@ func (e steppedExecution) isOnlyCause(rank *tracedRank, candidate *timeout, resu
 	ids := e.listExcusingIDs(rank, candidate)
 	if slices.ContainsFunc(ids, result.Task.IsTolerated) {
 		return false, nil
+	}
+	if result.Task.IsTolerated(e.getTimeoutIDs(rank, candidate, rank.index).byCalls) {
+		if needsRace, err := e.needsPartialResult(rank, candidate, runProbe); err != nil || needsRace {
+			return false, err
+		}
 	}
 	if hasRecovered, err := e.hasRecovered(rank, candidate, runProbe); err != nil || hasRecovered {
 		return false, err

@@ -32,8 +32,9 @@ func describeFrames(site Site) string {
 
 // timeoutIDs identify a timeout of one rank in one phase by its last iteration.
 type timeoutIDs struct {
-	// byResults has its calls, and the last two results of each attempt that can end the loop.
-	byResults uint64
+	// byResults also has the last two results of each attempt that can end the loop. A last attempt can succeed, so only a futile
+	// iteration is identified without them, by byCalls.
+	byResults, byCalls uint64
 	// byAttempt has an element for each call. It serves for an inferred limit, which may be the normal end of a loop that samples
 	// a result, or that reads until two results agree.
 	byAttempt []uint64
@@ -60,7 +61,8 @@ func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIn
 	}
 	slices.Sort(calls)
 	slices.Sort(results)
-	ids.byResults = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls), slices.Compact(results)))
+	ids.byCalls = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls)))
+	ids.byResults = xxh3.HashStringSeed(fmt.Sprint(slices.Compact(results)), ids.byCalls)
 	earlierCount, lastCall := 0, describeAttempt(rank.observations[ended.end-1])
 	for _, earlier := range rank.timeouts {
 		if earlier.end <= ended.start && describeAttempt(rank.observations[earlier.end-1]) == lastCall {
@@ -83,12 +85,30 @@ func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []ui
 	ids := e.getTimeoutIDs(rank, ended, rank.index)
 	listed := []uint64{ids.byResults}
 	if ended.isInferred {
-		listed = append(ids.byAttempt, ids.byResults)
+		listed = append(listed, ids.byAttempt...)
 	}
 	if !e.hasFurtherTest(rank, ended) {
 		listed = append(listed, ids.beforeLateResult)
 	}
 	return listed
+}
+
+// needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen.
+// A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race.
+func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	firstChange := len(e.steps)
+	for _, attempt := range rank.observations[ended.start:ended.end] {
+		for _, read := range e.listReads(attempt) {
+			if changes := e.listConflicts(read); len(changes) > 0 && changes[0] < read {
+				firstChange = min(firstChange, changes[0])
+			}
+		}
+	}
+	if firstChange == len(e.steps) {
+		return false, nil
+	}
+	probed, err := runProbe(firstChange, newPreferenceRestriction(rank.index))
+	return err == nil && probed.ranks[rank.index].getErrorSite() != rank.getErrorSite(), err
 }
 
 // hasFurtherTest reports whether an observation of rank after ended could see the awaited result.
@@ -121,7 +141,7 @@ func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, ran
 	case ended.isInferred:
 		return ids.byAttempt
 	default:
-		return append(ids.byAttempt, ids.byResults)
+		return append(ids.byAttempt, ids.byResults, ids.byCalls)
 	}
 }
 

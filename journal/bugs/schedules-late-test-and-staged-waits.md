@@ -11,11 +11,12 @@
 - **Fix:**
   - A rank that gets the result from a test that also follows a success has gone on without it until then. That refutes the errors that precede each
     such test, and no others.
-  - Only equal results make timeouts equal. A race that is independent of the results also occurs with those of the tolerated timeout, and one that
-    they determine is no race.
+  - A race that is independent of the results also occurs with those of the tolerated timeout. So if only a timeout with other results is tolerated, the
+    results decide the error, and a probe withholds the changes that the loop has seen. A quorum then fails too, and an assertion on a sample does not.
   - A probe delays the whole last iteration, and all ranks must then end without an error.
   - A second probe for a hidden limit gives the last results to the first retry. The original must have made as many attempts as each probe.
 - **Failed attempts:** the second probe alone passes a grace period that shares its `fail` with the limit (`hidden_limit_shares_fail`).
+  Ignoring tolerated timeouts with other results passes `assertion_on_last_listing`.
 - **Cost:** one execution per class in which a rank gets the result after its timeout, and one per class with an unrecognized limit or a poll under a lock.
 - **Test:** `stale_input_before_*`, `quorum_poll`, `poll_under_a_lock` and `recursion_on_pending_names` in `TestScriptsHaveTheirRankErrors`;
   `TestErrorIsExemptOnlyIfALongerWaitAvoidsIt`.

@@ -157,6 +157,25 @@ func searchScriptToBound(t *testing.T, source string, lead, preemptionCount int)
 	return executionCount, nil
 }
 
+func TestLimitThatAnExpressionAssertsAddsNoExecution(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def run(io, rank):
+    if rank == 0:
+        return io.create("/ready")
+    count = 0
+    while not io.exists("/ready"):
+        count += 1
+        %s
+`
+	expected := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, `if count >= 12: fail("timeout")`), -1))(t)
+	var violation error
+	if actual := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, `count < 12 or fail("timeout")`), -1))(t); actual > expected {
+		violation = fmt.Errorf("the search has %d executions, expected %d", actual, expected)
+	}
+	testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if its limit is written as `count < 1000 or fail(…)`", violation)
+}
+
 func TestRemainderOfAnExpressionInAMessageAddsNoExecution(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2
