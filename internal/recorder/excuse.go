@@ -120,15 +120,19 @@ func (e steppedExecution) isOnlyCause(rank *tracedRank, candidate *timeout, resu
 	if slices.ContainsFunc(ids, result.Task.IsTolerated) {
 		return false, nil
 	}
-	if result.Task.IsTolerated(e.getTimeoutIDs(rank, candidate, rank.index).byCalls) {
-		if needsRace, err := e.needsPartialResult(rank, candidate, runProbe); err != nil || needsRace {
+	isBounded := result.Task.IsBounded || result.Task.Sample != nil
+	if id := e.getTimeoutIDs(rank, candidate, rank.index).byCalls; isBounded || result.Task.IsTolerated(id) {
+		needsRace, err := e.needsPartialResult(rank, candidate, runProbe)
+		if err != nil || needsRace && result.Task.IsTolerated(id) {
 			return false, err
+		} else if needsRace {
+			ids = append(ids, id)
 		}
 	}
 	if hasRecovered, err := e.hasRecovered(rank, candidate, runProbe); err != nil || hasRecovered {
 		return false, err
 	}
-	if !result.Task.IsBounded && result.Task.Sample == nil {
+	if !isBounded {
 		return true, nil
 	}
 	isTolerated, err := e.isToleratedInReversal(rank, candidate, ids, runProbe)

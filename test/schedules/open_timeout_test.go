@@ -176,6 +176,36 @@ def run(io, rank):
 	testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if its limit is written as `count < 1000 or fail(…)`", violation)
 }
 
+func TestRecursionThatWaitsAndAlsoWorksHasFewSteps(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def copy(io, names):
+    if not names:
+        return
+    if io.exists("/ready"):
+        return copy(io, names[1:])
+    copy(io, names)
+def run(io, rank):
+    io.create("/ready") if rank else copy(io, ["a", "b"])
+`
+	servers := testutil.RequireValue(workload.Options{}.GetServers())(t)
+	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
+	classes := loaded.NewJob(t.Context()).NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(servers) })
+	var violation error
+	for count, search := 0, schedule.NewSearch(0); violation == nil && !search.GetBound().IsComplete; {
+		search.Lead = -1
+		for _, next := range search.TakeTasks() {
+			class, err := classes.RecordClass(t.Context(), next)
+			if count++; err != nil || count > 30 || len(class.Steps) > 30 {
+				violation = errors.Join(errors.New("the search has over 30 executions or steps"), err)
+				break
+			}
+			search.AddResult(class.Result)
+		}
+	}
+	testutil.ExpectKnownBug(t, "A recursive wait without a limit has no verdict in time if the function also calls itself with other arguments", violation)
+}
+
 func TestRemainderOfAnExpressionInAMessageAddsNoExecution(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2

@@ -234,3 +234,11 @@ func TestSearchFollowsTheRuleForTimeouts(t *testing.T) {
 		})
 	}
 }
+
+func TestBoundCoversAnErrorWhoseTimeoutIsToleratedWithOtherResults(t *testing.T) {
+	t.Parallel()
+	source := generateWaitingScript(700404).source
+	if _, err := searchScriptToBound(t, source, 0, 1); err == nil {
+		t.Errorf("the classes with up to 1 preemption lack the error of\n%s", source)
+	}
+}
