@@ -146,7 +146,11 @@ func changesObject(call *trace.Call) bool {
 }
 
 func (h *history) isLibraryCall(call *trace.Call) bool {
-	return call.Parent != trace.None || call.Site != trace.None && strings.HasPrefix(h.trace.Sites[call.Site].Function, "checkpoint.")
+	if call.Parent != trace.None || call.Site == trace.None {
+		return call.Parent != trace.None
+	}
+	function := h.trace.Sites[call.Site].Function
+	return strings.HasPrefix(function, "checkpoint.") || strings.HasPrefix(function, "stripefs.")
 }
 
 // addImportedSteps precedes next, whose Save replaces a file that the program has placed. That manifest can list any earlier step.

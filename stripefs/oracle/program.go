@@ -72,6 +72,7 @@ func BuildIndexedProgram(t trace.Indexed, contractName string) (task.Program, er
 		Oracle: slices.Concat(
 			h.buildFileSystemPhases(),
 			h.buildResolutionPhases(),
+			h.buildWrongResultPhases(),
 			h.buildCheckpointPhases(directories),
 			application.Oracle,
 			[]task.Phase{h.buildNewFilePhase()},
@@ -101,8 +102,8 @@ func buildFaultProgram(t trace.Indexed, selected contract) (program task.Program
 	}
 	application, err := h.buildScriptProgram()
 	program.Oracle = slices.Concat(
-		h.buildFileSystemPhases(), []task.Phase{running.buildObservationPhase()}, h.buildCheckpointPhases(h.indexCheckpoints()),
-		application.Oracle, []task.Phase{h.buildNewFilePhase()},
+		h.buildFileSystemPhases(), []task.Phase{running.buildObservationPhase()}, h.buildWrongResultPhases(),
+		h.buildCheckpointPhases(h.indexCheckpoints()), application.Oracle, []task.Phase{h.buildNewFilePhase()},
 	)
 	return program, err
 }

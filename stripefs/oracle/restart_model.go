@@ -183,8 +183,12 @@ func (m *sequentialModel) noteRefusal(text string) {
 	m.mayUseClosedHandle = false
 }
 
-// compareRead follows each read of the script.
+// compareRead follows each read of the script's restart.
 func (m *sequentialModel) compareRead(read workload.RestartRead) {
+	m.compareReadIn(workload.RestartName, read)
+}
+
+func (m *sequentialModel) compareReadIn(functionName string, read workload.RestartRead) {
 	if m.hasDeviated || m.wrongRead != nil {
 		return
 	}
@@ -201,7 +205,7 @@ func (m *sequentialModel) compareRead(read workload.RestartRead) {
 	case expected == nil:
 		m.hasDeviated = true
 	case !isSameResult(read.Result, expected, named):
-		description := fmt.Sprintf("%s from io.%s in restart", describeResult(expected), read.Name)
+		description := fmt.Sprintf("%s from io.%s in %s", describeResult(expected), read.Name, functionName)
 		m.wrongRead = attributeError(newFailure(damageWrongRead, read.Path, description, describeResult(read.Result)), method)
 	}
 }

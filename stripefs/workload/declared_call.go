@@ -1,32 +1,42 @@
 package workload
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"path"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
+	"go.starlark.net/starlark"
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// The oracle knows only the traced calls, and the build under test traces them. This file makes them those of the script, also if the
-// build returns before it traces a call, or traces other arguments.
+// The oracle knows only the traced calls. This file gives each call of a script one record, with the script's arguments and the
+// result that the script receives. The build supplies only the IDs of the objects, which the oracle compares with the paths.
 
-// callWithRecord runs call, and reports whether that has traced the name, the offset and the data of expected, perhaps in parts.
-func callWithRecord(session *stripefs.Session, expected record.Call, call func() error) (isTraced bool, err error) {
-	length := 0
-	session.SetCallAmender(func(traced *record.Call) {
-		if traced.Name == expected.Name && traced.Offset == expected.Offset+int64(length) && bytes.HasPrefix(expected.Data[length:], traced.Data) {
-			length += len(traced.Data)
-			isTraced = length == len(expected.Data)
+// caller is the receiver of one call of an io method. rank and thread are nil in a restart.
+type caller struct {
+	session *stripefs.Session
+	rank    record.Rank
+	thread  *starlark.Thread
+}
+
+// traceCall records call as details, which call may complete.
+func (c caller) traceCall(details record.Call, call func(*record.Call) error) (err error) {
+	c.beginCheckedCall(&details)
+	tracedErr := c.session.TraceRequestedCall(details, func(traced *record.Call) error {
+		err = lendData(details, func() error { return call(traced) })
+		// A write to a removed file has reached the chunks, and a crash that loses the removal shows its data.
+		if details = *traced; details.Name == "write" && errors.Is(err, syscall.ESTALE) {
+			return nil
 		}
+		return err
 	})
-	defer session.SetCallAmender(nil)
-	err = lendData(expected, call)
-	return isTraced, err
+	c.endCheckedCall(&details, tracedErr == nil)
+	return err
 }
 
 // lendData runs call, and returns an error if it has changed details.Data, which the script and the trace share with it.
@@ -39,49 +49,65 @@ func lendData(details record.Call, call func() error) error {
 	return err
 }
 
-// callOnFile runs call, which is expected on file. If it succeeds without that record, callOnFile adds it.
-func callOnFile(session *stripefs.Session, file *stripefs.File, expected record.Call, call func() error) error {
-	site := session.GetNextSite()
-	isTraced, err := callWithRecord(session, expected, call)
-	if err == nil && !isTraced {
-		session.SetNextSite(site)
-		file.TraceSkippedCall(expected)
-	}
-	return err
+// callOnFile is traceCall for a call on h.
+func (c caller) callOnFile(h handle, details record.Call, call func() error) error {
+	details.Path, details.FileID = h.path, h.id
+	return c.traceCall(details, func(*record.Call) error { return call() })
 }
 
-// callOnPath runs call, which is the io method with the given name on objectPath. If it succeeds without a record, callOnPath adds one
-// for a sync, and returns an error for any other call, whose objects only the build knows.
-func callOnPath(session *stripefs.Session, name, objectPath string, call func() error) error {
-	site := session.GetNextSite()
-	isTraced, err := callWithRecord(session, record.Call{Name: name}, call)
-	if err != nil || isTraced {
+// openFile is traceCall for create and open.
+func (c caller) openFile(name, filePath string, open func() (*stripefs.File, error)) (handle, error) {
+	opened := handle{path: path.Clean(filePath)}
+	err := c.traceCall(record.Call{Name: name, Path: opened.path}, func(details *record.Call) (err error) {
+		if opened.file, err = open(); err == nil {
+			opened.id = uint64(opened.file.GetID())
+			details.FileID = opened.id
+		}
 		return err
+	})
+	return opened, err
+}
+
+// callOnPath is traceCall for the other calls on paths. If the build reports no IDs, it looks up those of a call that changes no
+// name, and returns an error for any other.
+func (c caller) callOnPath(details record.Call, call func() error) error {
+	if details.Path = path.Clean(details.Path); details.Name == "rename" {
+		details.NewPath = path.Clean(details.NewPath)
 	}
-	if name != "fsync_dir" {
-		return record.LimitError{Message: fmt.Sprintf("the build has returned from io.%s of %s without Session.TraceCall", name, objectPath)}
-	}
-	directory, err := session.GetClient().LookupPath(objectPath)
-	session.SetNextSite(site)
-	return session.TraceCall(record.Call{Name: name, Path: path.Clean(objectPath), FileID: uint64(directory.ID)}, func(*record.Call) error { return err })
+	return c.traceCall(details, func(details *record.Call) error {
+		if err := call(); err != nil || details.FileID != 0 {
+			return err
+		}
+		if details.Name != "fsync_dir" && details.Path != details.NewPath {
+			return record.LimitError{Message: fmt.Sprintf("the build has returned from io.%s of %s without Session.TraceCall", details.Name, details.Path)}
+		}
+		named, err := c.session.GetClient().LookupPath(details.Path)
+		parent, parentErr := c.session.GetClient().LookupPath(path.Dir(details.Path))
+		details.FileID, details.DirectoryID, details.NewDirectoryID = uint64(named.ID), uint64(parent.ID), uint64(parent.ID)
+		return errors.Join(err, parentErr)
+	})
 }
 
 // saveWithRecord is checkpoint.Save, whose record has the arguments of the caller.
-func saveWithRecord(session *stripefs.Session, data []byte, options checkpoint.Options) error {
+func (c caller) saveWithRecord(data []byte, options checkpoint.Options) error {
+	session := c.session
 	expected := record.Call{Name: "checkpoint", Path: path.Clean(options.Directory), Offset: options.Step, Data: data}
-	site, amendOptions, isTraced := session.GetNextSite(), NewOptionsAmender(session, options), false
+	site, amendOptions := session.GetNextSite(), NewOptionsAmender(session, options)
 	session.SetCallAmender(func(call *record.Call) {
 		if call.Name == expected.Name {
-			call.Path, call.Offset, call.Data, isTraced = expected.Path, expected.Offset, expected.Data, true
+			call.Path, call.Offset, call.Data = expected.Path, expected.Offset, expected.Data
 		}
 		amendOptions(call)
 	})
 	defer session.SetCallAmender(nil)
+	c.beginCheckedCall(&expected)
 	return lendData(expected, func() error {
-		if err := checkpoint.Save(session, data, options); err != nil {
+		hasRecord, err := session.RunLibraryCall(expected.Name, func() error { return checkpoint.Save(session, data, options) })
+		if err != nil {
+			session.SetNextSite(record.Site{})
 			return checkpointError{err}
 		}
-		if isTraced {
+		if hasRecord {
 			return nil
 		}
 		session.SetNextSite(site)

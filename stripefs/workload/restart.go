@@ -179,7 +179,7 @@ func AcceptsCreate(positional starlark.Tuple, keywords []starlark.Tuple) bool {
 // SaveCheckpoint is io.checkpoint on session. It returns errors.ErrUnsupported if the arguments are not well formed.
 func SaveCheckpoint(session *stripefs.Session, positional starlark.Tuple, keywords []starlark.Tuple) error {
 	const name = "checkpoint"
-	methods := script.NewMethods(map[string]sessionFunction{name: new(jobState).callCheckpoint}, func(*starlark.Thread) *stripefs.Session { return session })
+	methods := script.NewMethods(map[string]sessionFunction{name: new(jobState).callCheckpoint}, func(*starlark.Thread) caller { return caller{session: session} })
 	_, err := methods[name].(*starlark.Builtin).CallInternal(new(starlark.Thread), positional, keywords)
 	if refusal, isRefusal := errors.AsType[checkpointError](err); isRefusal {
 		return refusal

@@ -7,9 +7,9 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// RestartRead is a read of the script's restart, with its result.
+// RestartRead is a read of the script's restart or run, with its result.
 type RestartRead struct {
-	// Name is exists, size, list_dir, read_file or read. The last has no Path, and follows the end of its traced call.
+	// Name is exists, size, list_dir, read_file or read. The last follows the end of its traced call.
 	Name, Path string
 	// Length is negative for a read to the end of the file.
 	Offset, Length int64
@@ -21,18 +21,18 @@ type RestartRead struct {
 func RunRestartWithReads(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, observe func(RestartRead), observeRefusal func(string),
 ) error {
-	readHandle := func(session *stripefs.Session, arguments script.Arguments) (starlark.Value, error) {
+	readHandle := func(c caller, arguments script.Arguments) (starlark.Value, error) {
 		read := RestartRead{Name: "read"}
 		if err := arguments.Unpack("handle", new(handle), "offset", &read.Offset, "length", &read.Length); err != nil {
 			return nil, err
 		}
-		read.Result, read.Err = callRead(session, arguments)
+		read.Result, read.Err = callRead(c, arguments)
 		observe(read)
 		return read.Result, read.Err
 	}
-	replacements := script.NewMethods(map[string]sessionFunction{"read": readHandle}, func(thread *starlark.Thread) *stripefs.Session {
+	replacements := script.NewMethods(map[string]sessionFunction{"read": readHandle}, func(thread *starlark.Thread) caller {
 		session.SetNextSite(getCallSite(thread))
-		return session
+		return caller{session: session}
 	})
 	replacements["attempt"] = newObservedAttempt(observeRefusal)
 	reader := observedReader{liveReader{client: session.GetClient()}, observe}
