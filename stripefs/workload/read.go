@@ -58,7 +58,7 @@ func (r liveReader) GetSize(path string) (starlark.Value, error) {
 	return starlark.MakeInt64(size), err
 }
 
-// SizeObservationCall is the name of the traced call that holds a result of io.size in Offset, or has no FileID after an error.
+// SizeObservationCall is the name of the traced call that holds, in Offset, the size that a read has shown, or else has no FileID.
 // Only an execution that has killed a rank in a write has it.
 const SizeObservationCall = "observe_size"
 
@@ -75,6 +75,22 @@ func (r liveReader) observeSize(path string, file stripefs.Entry) (size int64, e
 	return r.client.GetSize(file)
 }
 
+// observeEnd returns read(). A result with fewer than length bytes, or any if length is negative, shows the size,
+// unless it is empty and offset may lie beyond that.
+func (r liveReader) observeEnd(path string, fileID uint64, offset, length int64, read func() ([]byte, error)) ([]byte, error) {
+	if !record.FollowsKilledWrite(r.rank) {
+		return read()
+	}
+	r.rank.BeginCall(SizeObservationCall, getCallSite(r.thread))
+	details := record.Call{Name: SizeObservationCall, Path: path}
+	defer func() { r.rank.EndCall(details, true) }()
+	data, err := read()
+	if err == nil && (length < 0 || int64(len(data)) < length) && (len(data) > 0 || offset == 0) {
+		details.FileID, details.Offset = fileID, offset+int64(len(data))
+	}
+	return data, err
+}
+
 func (r liveReader) ListDirectory(path string) (starlark.Value, error) {
 	defer r.traceRead("list_dir", path)()
 	names, err := r.client.ListPath(path)
@@ -84,7 +100,7 @@ func (r liveReader) ListDirectory(path string) (starlark.Value, error) {
 func (r liveReader) ReadFile(path string, offset, length int64) (starlark.Value, error) {
 	var data []byte
 	err := r.readFromFile("read_file", path, func(file stripefs.Entry) (err error) {
-		data, err = r.client.ReadAll(file, offset, length)
+		data, err = r.observeEnd(path, uint64(file.ID), offset, length, func() ([]byte, error) { return r.client.ReadAll(file, offset, length) })
 		return err
 	})
 	return adoptBytes(data), err

@@ -1,7 +1,10 @@
 package designs
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/input/suite"
@@ -57,4 +60,25 @@ func TestHoleOverTheWriteOfAKilledRankIsAFileSystemFinding(t *testing.T) {
 	}
 	bug := laterFaultBugs[slices.IndexFunc(laterFaultBugs, func(bug mutants.Mutant) bool { return bug.Name == "expired-write-not-discarded" })]
 	requireExpectedFinding(t, bug, runCheck(t, bug, arguments...)[0].Findings)
+}
+
+func TestHoleAfterAShortReadIsAFileSystemFinding(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	source, err := os.ReadFile("../../internal/input/suite/killed_ranks/hole-after-a-write.star")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bug := laterFaultBugs[slices.IndexFunc(laterFaultBugs, func(bug mutants.Mutant) bool { return bug.Name == "expired-write-not-discarded" })]
+	for _, read := range []string{`len(io.read_file("/file"))`, `len(io.read(file, 0, 1))`} {
+		scriptPath := filepath.Join(t.TempDir(), "hole.star")
+		if err := os.WriteFile(scriptPath, []byte(strings.Replace(string(source), `io.size("/file")`, read, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		arguments := []string{"-j", "2", "--skip-fix-tests", "--faults", "rank-kill", scriptPath}
+		if result := runCheck(t, mutants.Mutant{}, arguments...)[0]; len(result.Findings) > 0 || !result.IsFullyEvaluated() {
+			t.Fatalf("with %s, the unchanged build is %s with the findings %+v, expected a pass", read, result.GetVerdict(), result.Findings)
+		}
+		requireExpectedFinding(t, bug, runCheck(t, bug, arguments...)[0].Findings)
+	}
 }
