@@ -94,8 +94,14 @@ func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []ui
 }
 
 // needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen.
-// A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race.
+// A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race. It also holds if rank has a
+// race outside its waits, which may correlate with the results.
 func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	for index, observed := range rank.observations {
+		if (index < ended.start || index >= ended.end) && !observed.isPolled && len(e.listRacingChanges(rank, index)) > 0 {
+			return true, nil
+		}
+	}
 	firstChange := len(e.steps)
 	for _, attempt := range rank.observations[ended.start:ended.end] {
 		for _, read := range e.listReads(attempt) {

@@ -237,8 +237,10 @@ func TestSearchFollowsTheRuleForTimeouts(t *testing.T) {
 
 func TestBoundCoversAnErrorWhoseTimeoutIsToleratedWithOtherResults(t *testing.T) {
 	t.Parallel()
-	source := generateWaitingScript(700404).source
-	if _, err := searchScriptToBound(t, source, 0, 1); err == nil {
-		t.Errorf("the classes with up to 1 preemption lack the error of\n%s", source)
+	for seed, bound := range map[uint64]int{700404: 1, 900077: 2} {
+		source := generateWaitingScript(seed).source
+		if _, err := searchScriptToBound(t, source, 0, bound); err == nil {
+			t.Errorf("the classes with up to %d preemptions lack the error of\n%s", bound, source)
+		}
 	}
 }
