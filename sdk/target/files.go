@@ -24,7 +24,7 @@ type FileAccess struct {
 	RecordHistory func(ctx context.Context, history *trace.History, template trace.Server) (*trace.Trace, error)
 	// OpenFileSystem returns a program that recovers and starts the file system without judging it, and its client.
 	OpenFileSystem func(recorded trace.Indexed) (task.Program, fsview.FileSystem, error)
-	// Placement is optional. It makes RecordHistory repeat the first history with directories on other servers.
+	// Placement is optional. It makes RecordHistory repeat each history with directories on other servers.
 	Placement instrument.Placement
 }
 
@@ -50,13 +50,16 @@ func (s *service) RecordHistory(request protocol.HistoryRequest) error {
 			return err
 		}
 		recorded.Execution.Description, recorded.Execution.Coverage = history.Description, history.Coverage
-		if executions = append(executions, recorded); len(executions) == 1 {
-			placed, err := recorder.RecordPlacements(context.Background(), s.definition.FileAccess.Placement, recorded, record)
-			if err != nil {
-				return err
-			}
-			executions = append(executions, placed...)
+		placed, err := recorder.RecordPlacements(context.Background(), s.definition.FileAccess.Placement, recorded, record)
+		if err != nil {
+			return err
 		}
+		for _, moved := range placed {
+			if history.Description != "" {
+				moved.Execution.Description += ", and " + history.Description
+			}
+		}
+		executions = append(append(executions, recorded), placed...)
 	}
 	for index, recorded := range executions {
 		recorded.Execution.Index = index

@@ -44,6 +44,29 @@ var callOps = map[string]trace.Op{
 	"unlink": trace.Unlink, "fsync": trace.Fsync, "sync_range": trace.Fsync,
 }
 
+// currentPaths is indexed by trace.Call.FileID. The Path of a call on a handle is that of its open, which a rename outdates.
+type currentPaths map[uint64]string
+
+// applyCall returns the path that the operand of call has at its beginning.
+func (p currentPaths) applyCall(call trace.Call) string {
+	_, isFile := p[call.FileID]
+	switch {
+	case call.Name == "create":
+		p[call.FileID] = call.Path
+	case call.Name == "rename" && isFile:
+		p[call.FileID] = call.NewPath
+	case call.Name == "rename":
+		for id, filePath := range p {
+			if strings.HasPrefix(filePath, call.Path+"/") {
+				p[id] = call.NewPath + filePath[len(call.Path):]
+			}
+		}
+	case isFile:
+		return p[call.FileID]
+	}
+	return call.Path
+}
+
 // listProgramEvents returns the calls of a traced program with the paths that a check uses. A Syncfs follows the setup
 // and the last call.
 func listProgramEvents(t *trace.Trace) (events []trace.Event) {
@@ -51,8 +74,9 @@ func listProgramEvents(t *trace.Trace) (events []trace.Event) {
 	if len(t.Calls) > 0 {
 		phases = [2][]trace.Event{}
 	}
+	paths := currentPaths{}
 	for _, call := range t.Calls {
-		event := trace.Event{Op: callOps[call.Name], Path: call.Path, NewPath: call.NewPath, Offset: call.Offset, Data: call.Data}
+		event := trace.Event{Op: callOps[call.Name], Path: paths.applyCall(call), NewPath: call.NewPath, Offset: call.Offset, Data: call.Data}
 		if call.Begin == trace.None {
 			phases[0] = append(phases[0], event)
 		} else {

@@ -21,7 +21,7 @@ func listCandidates(steps []capture.Step) (candidates []int, isConcurrent bool) 
 	}
 	for index, step := range steps {
 		if step.Op == capture.StartOp {
-			hasConcurrentStart = hasConcurrentStart || step.HasPeers
+			hasConcurrentStart = hasConcurrentStart || step.HasPeers && step.ReadName == ""
 			continue
 		}
 		if lastTask = step.Task; !step.HasSucceeded {
@@ -65,7 +65,7 @@ func listFurtherCandidates(steps []capture.Step) (candidates []int) {
 	nextCalls := map[string]*capture.Step{}
 	var nextCall *capture.Step
 	for index, step := range slices.Backward(steps) {
-		if !step.HasSucceeded || step.IsLauncher && step.Op == trace.Mark {
+		if !step.HasSucceeded || step.ReadName != "" || step.IsLauncher && step.Op == trace.Mark {
 			continue
 		}
 		isCandidate := !step.IsAwaited && nextCall != nil
@@ -95,12 +95,31 @@ func listFurtherCandidates(steps []capture.Step) (candidates []int) {
 }
 
 // isOrderedByBarriers reports whether MPI's barriers keep each step that could matter from running before log.Steps[index].
-// Two syncs commute, and writes are not held for other writes. A barrier orders only the threads that call it.
+// Two syncs commute, and a read matters only beside a change.
 func isOrderedByBarriers(log *capture.Log, index int) bool {
 	step := log.Steps[index]
+	return isSeparatedByBarriers(log, index, func(other capture.Step) bool {
+		if other.Op == capture.StartOp {
+			return other.ReadName != "" && isChange(step)
+		}
+		return (!other.IsPureSync || !step.IsPureSync) && (step.ReadName == "" || isChange(other))
+	})
+}
+
+// hasOnlyDataRaces reports whether the barriers leave only reads, and for a write also writes, unordered with log.Steps[index].
+func hasOnlyDataRaces(log *capture.Log, index int) bool {
+	step := log.Steps[index]
+	return isSeparatedByBarriers(log, index, func(other capture.Step) bool {
+		return other.Op != capture.StartOp && (!other.IsPureSync || !step.IsPureSync) && (step.Op != trace.Write || other.Op != trace.Write)
+	})
+}
+
+// isSeparatedByBarriers reports whether a barrier is between log.Steps[index] and each later step of another task that is relevant.
+// A barrier orders only the threads that call it.
+func isSeparatedByBarriers(log *capture.Log, index int, isRelevant func(other capture.Step) bool) bool {
+	step := log.Steps[index]
 	canBeReordered := func(other capture.Step) bool {
-		commutes := other.IsPureSync && step.IsPureSync || step.Op == trace.Write && other.Op == trace.Write
-		return other.Task != step.Task && other.Op != capture.StartOp && !commutes && (!other.IsLauncher || other.Op != trace.Mark) &&
+		return other.Task != step.Task && isRelevant(other) && (!other.IsLauncher || other.Op != trace.Mark) &&
 			(other.Launcher != step.Launcher || !log.IsBarrierCaller[other.Task] || other.PassedBarrierCount <= step.EnteredBarrierCount)
 	}
 	return step.Launcher != "" && log.IsBarrierCaller[step.Task] && !slices.ContainsFunc(log.Steps[index:], canBeReordered)

@@ -115,7 +115,7 @@ func (t *orderingTest) addPrecedingSteps() {
 	steps := t.baseline.Steps
 	for _, heldIndex := range t.overtakenSteps {
 		for index, step := range slices.Backward(steps[:heldIndex]) {
-			if step.Task != steps[heldIndex].Task {
+			if step.Task != steps[heldIndex].Task || step.ReadName != "" {
 				continue
 			}
 			if !t.isShortened[index] && (t.isCandidate[index] || step.IsAwaited) {

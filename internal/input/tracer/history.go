@@ -44,6 +44,28 @@ func describeUnsupportedCall(name, absolutePath string) error {
 	return fmt.Errorf(format, absolutePath, name)
 }
 
+// delaySyncs returns e with each sync taking effect at its return, or nil if no change or mark has overtaken one. On a parallel
+// file system, a sync at its beginning precedes all that those calls send to the same servers, and one at its return covers
+// their changes. Each position therefore has crash states that the other lacks.
+func (e *execution) delaySyncs() *execution {
+	delayed, isDifferent := *e, false
+	delayed.operations = slices.Clone(e.operations)
+	delayed.description = cmp.Or(e.description, "a sync that other calls have overlapped"+trace.HeldCallSuffix)
+	for index, o := range e.operations {
+		if o.Event.Handle != 0 {
+			continue // Its file has no name at the return.
+		}
+		delayed.operations[index].Event.ConcurrentCount = 0
+		isDifferent = isDifferent || slices.ContainsFunc(e.operations[index-int(o.Event.ConcurrentCount):index], func(other operation) bool {
+			return other.Event.Op != 0 && !other.Event.Op.IsSync()
+		})
+	}
+	if !isDifferent {
+		return nil
+	}
+	return &delayed
+}
+
 func (r *recording) buildHistory(e *execution) (_ *sdktrace.History, err error) {
 	b := &historyBuilder{
 		root: "/" + r.Servers[0].Name, ranks: map[string]int{}, openFiles: map[int][]*file{},

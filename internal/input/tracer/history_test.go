@@ -77,7 +77,7 @@ func requireSchedules(t *testing.T, expectations map[string]string) {
 
 func TestSyncPrecedesOnlyTheCallsThatWaitForIt(t *testing.T) {
 	t.Parallel()
-	const ordered, unordered = "fsync_dir mkdir", "fsync_dir mkdir; fsync_dir& mkdir"
+	const ordered, unordered = "fsync_dir mkdir", "fsync_dir mkdir; fsync_dir& mkdir; mkdir fsync_dir"
 	const pause = "lambda: time.sleep(1)"
 	requireSchedules(t, map[string]string{
 		"start_thread(sync); finish()":                                                     unordered,

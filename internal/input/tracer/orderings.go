@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type orderingTest struct {
 	// untested holds the candidates that no rerun has held in time yet, and firstCandidates those of listCandidates.
 	untested, firstCandidates []int
 	isCandidate               map[int]bool
+	// dataRaces holds the steps that become candidates after the others have been held.
+	dataRaces []int
 	// overtakenSteps, isShortened and timedSteps hold the steps whose holds were overtaken, Hold.IsShortened, and
 	// Hold.HasPendingTimeout, until further plans deal with them.
 	overtakenSteps, timedSteps []int
@@ -73,6 +76,7 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 func (t *orderingTest) setBaseline(baseline *capture.Log) {
 	t.baseline, t.expectedEffects = baseline, listEffects(baseline)
 	t.untested, t.isCandidate, t.isShortened = nil, map[int]bool{}, map[int]bool{}
+	t.dataRaces = slices.Concat(listReadCandidates(baseline.Steps), listWriteCandidates(baseline.Steps))
 	t.firstCandidates, t.isConcurrent = listCandidates(baseline.Steps)
 	t.addCandidates(t.firstCandidates)
 	t.firstCandidates = slices.Clone(t.untested)
@@ -81,7 +85,11 @@ func (t *orderingTest) setBaseline(baseline *capture.Log) {
 
 func (t *orderingTest) addCandidates(stepIndexes []int) {
 	for _, index := range stepIndexes {
-		if !t.isCandidate[index] && !isOrderedByBarriers(t.baseline, index) {
+		switch {
+		case t.isCandidate[index]:
+		case hasOnlyDataRaces(t.baseline, index):
+			t.dataRaces = append(t.dataRaces, index)
+		default:
 			t.isCandidate[index], t.untested = true, append(t.untested, index)
 		}
 	}
@@ -100,6 +108,9 @@ func (r *recording) addUntestedOrderings(text string, count int) {
 // runPlans returns an error if the program cannot be repeated.
 func (t *orderingTest) runPlans(ctx context.Context) error {
 	if len(t.untested) == 0 || t.MaxRerunCount == 0 {
+		t.addDataRaces()
+	}
+	if len(t.untested) == 0 || t.MaxRerunCount == 0 {
 		return nil
 	}
 	if t.journal.JournalError != "" {
@@ -116,7 +127,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		}
 	}
 	for _, runStage := range []func(context.Context) error{
-		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runLongTimeoutPlans,
+		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runDataRacePlans, t.runLongTimeoutPlans,
 	} {
 		if err := runStage(ctx); err != nil {
 			return err
@@ -394,9 +405,9 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 func (t *orderingTest) describeHolds(holds []capture.Hold) string {
 	hold := slices.MaxFunc(holds, func(a, b capture.Hold) int { return a.ReorderedCount - b.ReorderedCount })
 	step := t.baseline.Steps[hold.StepIndex]
-	if step.Op == capture.StartOp {
+	if step.Op == capture.StartOp && step.ReadName == "" {
 		return "start of task " + step.Task + trace.HeldCallSuffix
 	}
-	const format = "%v of %s by task %s" + trace.HeldCallSuffix
-	return fmt.Sprintf(format, step.Op, t.request.LocatePath(step.Path).Path, step.Task)
+	const format = "%s of %s by task %s" + trace.HeldCallSuffix
+	return fmt.Sprintf(format, cmp.Or(step.ReadName, step.Op.String()), t.request.LocatePath(step.Path).Path, step.Task)
 }

@@ -21,8 +21,8 @@ import (
 // fix it: a/x precedes b/y, and the job ends after both the sleep and b/y, but before the script waits for it.
 // A rerun, which has loopbackEnvironment, skips the loops.
 const unawaitedJob = `is_baseline() { [ "$FI_TCP_IFACE" != lo ]; }; trap has_created=1 USR1
-	{ mkdir a/x; if is_baseline; then kill -USR1 $$; until [ -d b/y ]; do :; done; fi; } &
-	sleep 0.1; while is_baseline && [ -z "$has_created" ]; do :; done; mkdir b/y
+	{ mkdir a/x; if is_baseline; then trap has_created=1 USR2; kill -USR1 $$; until [ "$has_created" ]; do :; done; fi; } &
+	sleep 0.1; while is_baseline && [ -z "$has_created" ]; do :; done; mkdir b/y; if is_baseline; then kill -USR2 $!; fi
 	while is_baseline && [ -e /proc/$!/cwd ]; do :; done`
 
 // racingJobs makes any script concurrent, so that it has a rerun.

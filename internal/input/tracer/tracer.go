@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"time"
@@ -105,11 +106,19 @@ func RecordHistory(ctx context.Context, options Options) (histories []*sdktrace.
 	if err := r.recordExecutions(ctx); err != nil {
 		return nil, err
 	}
-	for index, e := range r.executions {
+	executions := r.executions
+	for _, e := range r.executions {
+		if delayed := e.delaySyncs(); delayed != nil {
+			executions = append(executions, delayed)
+		}
+	}
+	for index, e := range executions {
 		history, err := r.buildHistory(e)
 		switch {
 		case err == nil:
-			histories = append(histories, history)
+			if !slices.ContainsFunc(histories, func(other *sdktrace.History) bool { return reflect.DeepEqual(other.Calls, history.Calls) }) {
+				histories = append(histories, history)
+			}
 		case index == 0:
 			return nil, err
 		default:

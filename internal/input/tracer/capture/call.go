@@ -36,6 +36,8 @@ type call struct {
 	handleResult func(result int64)
 	// isPlainOpen marks an open with O_CREAT of a file that exists.
 	isPlainOpen bool
+	// readOperand is nil, or the traced file that the call reads or looks up.
+	readOperand *operand
 	// awaitsLauncher marks a write of an MPI rank to its launcher. Other steps execute meanwhile, since it may need them.
 	awaitsLauncher bool
 	// spliceLength, unless 0, replaces the length argument of a splice while that executes.
@@ -81,7 +83,7 @@ const noArgument = -1
 
 func (c *call) decodeCall() {
 	c.step, c.handleResult, c.awaitsLauncher = Step{}, nil, false
-	c.spliceLength = 0
+	c.spliceLength, c.readOperand = 0, nil
 	c.decode(c)
 }
 

@@ -68,7 +68,8 @@ type Plan struct {
 	AwaitsTimeouts, AwaitsLongTimeouts bool
 }
 
-// StartOp is the Step.Op of the start of a task or a program. Its Path names the process of the task.
+// StartOp is the Step.Op of a step without an effect, at which a task can be held: the start of a task or a program, whose Path
+// names the process of the task, or a step with a ReadName.
 const StartOp = trace.CallBegin
 
 // Step is a call that can change a traced directory or prints, whatever its result, or a start.
@@ -76,8 +77,10 @@ type Step struct {
 	// Task is the caller's path in the tree of clones, which is equal in all runs of a deterministic program.
 	Task string
 	Op   trace.Op
-	// Path is the absolute path of the operand.
-	Path string
+	// Path is the absolute path of the operand, and NewPath the destination of a rename or a link.
+	Path, NewPath string
+	// ReadName is empty, or names a system call that reads or looks up the traced Path while a second task exists.
+	ReadName string
 	// StartTime and EndTime are those of the entry and the return, since the program's start.
 	StartTime, EndTime time.Duration
 	// HasSucceeded is false after an error, a write of 0 bytes, and an open that neither creates nor truncates.

@@ -60,6 +60,9 @@ func (c *call) copyMemory(destination io.Writer, address, length uint64) {
 const maxVectorLength = 1024
 
 func decodeRead(c *call) {
+	if decodeDescriptorRead(c); !c.RecordsInput && len(c.inheritedStreams) == 0 {
+		return
+	}
 	if key := readStatus(ptrace.GetDescriptorPath(c.task.id, int32(c.getArgument(0)))).getKey(); c.RecordsInput && key == c.input {
 		c.handleResult = func(length int64) { c.summary.Input = append(c.summary.Input, c.readBuffers(length)...) }
 	} else if descriptor, isStream := c.inheritedStreams[key]; isStream {
@@ -148,6 +151,7 @@ func decodeCopy(sourceIndex, sourceOffsetIndex, destinationIndex, destinationOff
 				c.rejectCall("read the copied data: %v", err)
 			}
 		}
+		c.declareRead(argument{sourceIndex, noArgument, false})
 		c.declareWrite(c.getArgument(destinationIndex), c.readOffset(destinationOffsetIndex), 0, copyData)
 		source := readStatus(sourcePath)
 		_, isRecordedInput := c.inheritedStreams[source.getKey()]

@@ -100,11 +100,13 @@ type taskGaps struct {
 }
 
 // measureStartGap returns the time in the baseline from the start at heldIndex to the next unmatched step of a task that
-// does not descend from the started one, and whether there is such a step.
+// does not descend from the started one, or for a read of any other task, and whether there is such a step.
 func (m *matcher) measureStartGap(heldIndex int) (time.Duration, bool) {
 	held := m.baseline[heldIndex]
 	for index := heldIndex + 1; index < len(m.baseline); index++ {
-		if step := m.baseline[index]; !m.isMatched[index] && step.Op != StartOp && !step.DescendsFrom(held.Task) {
+		step := m.baseline[index]
+		isBlocked := step.Task == held.Task || held.ReadName == "" && step.DescendsFrom(held.Task)
+		if !m.isMatched[index] && step.Op != StartOp && !isBlocked {
 			return step.EndTime - held.StartTime, true
 		}
 	}

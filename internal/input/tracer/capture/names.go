@@ -40,7 +40,7 @@ func decodeOpen(a argument) func(*call) {
 	return func(c *call) {
 		flags := c.getOpenFlags(a)
 		canChange := flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
-		if flags&unix.O_PATH != 0 || !canChange && c.Rerun == nil {
+		if c.declareRead(a); flags&unix.O_PATH != 0 || !canChange && c.Rerun == nil {
 			return
 		}
 		switch target := c.findOperand(a); {
@@ -135,6 +135,7 @@ func decodeNewName(op trace.Op, sourceArgument, destinationArgument argument, fl
 			c.rejectChange("naming a file from O_TMPFILE", destination)
 		default:
 			c.declareNameEvent(source, trace.Event{Op: op, NewPath: destination.Path})
+			c.step.NewPath = destination.absolutePath
 		}
 	}
 }

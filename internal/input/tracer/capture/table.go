@@ -34,10 +34,6 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_CLOSE] = callType{"close", decodeClose(0)}
 		callTypes[unix.SYS_DUP3] = callType{"dup3", decodeClose(1)}
 	}
-	if request.RecordsInput || request.Rerun == nil && len(listInheritedStreams()) > 0 {
-		callTypes[unix.SYS_READ] = callType{"read", decodeRead}
-		callTypes[unix.SYS_READV] = callType{"readv", decodeRead}
-	}
 	if request.Rerun != nil {
 		callTypes[unix.SYS_CONNECT] = callType{"connect", decodeDestination(1)}
 		callTypes[unix.SYS_SENDTO] = callType{"sendto", decodeDestination(4)}
@@ -56,6 +52,18 @@ var commonCallTypes = map[uint64]callType{
 
 	unix.SYS_OPENAT:  {"openat", decodeOpen(followedPathAt)},
 	unix.SYS_OPENAT2: {"openat2", decodeOpen(followedPathAt)},
+
+	unix.SYS_READ:       {"read", decodeRead},
+	unix.SYS_READV:      {"readv", decodeRead},
+	unix.SYS_PREAD64:    {"pread64", decodeDescriptorRead},
+	unix.SYS_PREADV:     {"preadv", decodeDescriptorRead},
+	unix.SYS_PREADV2:    {"preadv2", decodeDescriptorRead},
+	unix.SYS_GETDENTS64: {"getdents64", decodeDescriptorRead},
+	unix.SYS_NEWFSTATAT: {"newfstatat", decodeLookup(followedPathAt)},
+	unix.SYS_STATX:      {"statx", decodeLookup(followedPathAt)},
+	unix.SYS_FACCESSAT:  {"faccessat", decodeLookup(followedPathAt)},
+	unix.SYS_FACCESSAT2: {"faccessat2", decodeLookup(followedPathAt)},
+	unix.SYS_READLINKAT: {"readlinkat", decodeLookup(firstPathAt)},
 
 	unix.SYS_WRITE:           {"write", decodeWrite(noArgument, noArgument)},
 	unix.SYS_WRITEV:          {"writev", decodeWrite(noArgument, noArgument)},

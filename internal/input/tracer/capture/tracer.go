@@ -333,7 +333,9 @@ func (t *tracer) beginCall(current *task) {
 		c.decodeCall()
 	}
 	if c.step.Op == 0 {
-		c.executeCall()
+		if c.readOperand == nil || t.admitRead(c) {
+			c.executeCall()
+		}
 	} else if t.Rerun == nil || t.holder.admitCall(c) {
 		c.isDelayed, t.queuedCalls = t.activeCall != nil, append(t.queuedCalls, c)
 	}

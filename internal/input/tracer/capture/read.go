@@ -1,0 +1,35 @@
+//go:build amd64 || arm64
+
+package capture
+
+// What a task reads decides what it writes, so a change that does not wait for a read can damage the files too.
+
+func decodeDescriptorRead(c *call) { c.declareRead(firstDescriptor) }
+
+func decodeLookup(a argument) func(*call) {
+	return func(c *call) { c.declareRead(a) }
+}
+
+// declareRead sets c.readOperand, if a names a traced file that another task could change.
+func (c *call) declareRead(a argument) {
+	if len(c.tasks) == 1 {
+		return
+	}
+	if target := c.findOperand(a); target.isTraced() {
+		c.readOperand = &target
+	}
+}
+
+// admitRead adds the step of c.readOperand, and reports whether c may execute now. Otherwise a rerun holds it.
+func (t *tracer) admitRead(c *call) bool {
+	step := c.newStep(StartOp, *c.readOperand)
+	step.ReadName, step.StartTime, step.EndTime = c.name, c.entryTime, c.entryTime
+	step.HasSucceeded, step.HasPeers = true, t.hasPeers(c.task)
+	step.EnteredBarrierCount = (c.task.process.barrierPhase + 1) / 2
+	if t.Rerun == nil {
+		step.IsAwaited = !step.HasPeers && t.sampleOtherTasks(c.task) == awaitingState
+	}
+	t.summary.Steps = append(t.summary.Steps, step)
+	// The end of the hold resumes the task, and does not await its result.
+	return t.Rerun == nil || c.handleResult != nil || t.holder.admitCall(&call{tracer: t, task: c.task, step: step})
+}
