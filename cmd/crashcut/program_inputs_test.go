@@ -60,11 +60,11 @@ func TestGoProgramNamesShortVariables(t *testing.T) {
 	w := newWorkspace(t)
 	for _, buildFlags := range []string{"", "-ldflags=-s"} {
 		w.runShell(`go build -C "$1" -buildvcs=false ` + buildFlags + ` -o "$PWD/fields" ./cmd/crashcut/testdata/fields`)
-		for _, name := range []string{"SYNC", "DIR"} {
+		for _, name := range []string{"SYNC", "DIR", "PORT", "MODE", "SIZE"} {
 			refusal := w.runCommand(2, "record", "--output", "short.trace", "--", "env", name+"=x", "./fields")
 			w.requireText(refusal.stderr, "the environment variable "+name+",")
 		}
-		w.runCommand(0, "record", "--output", "short.trace", "--", "env", "TERM=x", "USER=x", "CI=x", "TZ=x", "DEBUG=x", "_=x", "./fields")
+		w.runCommand(0, "record", "--output", "short.trace", "--", "env", "TERM=x", "USER=x", "CI=x", "TZ=x", "DEBUG=x", "_=x", "XDG_CONFIG_HOME=x", "GOROOT=x", "./fields")
 	}
 }
 

@@ -90,6 +90,10 @@ type Runner struct {
 	// missingVariables are the user's variables that the checker names, and the sandbox lacks. They are valid if hasSurroundings.
 	missingVariables []observer.Search
 	hasSurroundings  bool
+	// untestedVariables holds their names until rejectEffectiveVariables has run.
+	untestedVariables []string
+	// startCopy starts another runner of the checker, with further variables.
+	startCopy func(variables ...string) (*Runner, error)
 	// isPython, newestTrials and finalFiles back mayHideDamage.
 	isPython     bool
 	newestTrials map[newestTrial]bool
@@ -114,10 +118,13 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 }
 
 func startServer(
-	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, firstRequest observer.Request,
+	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, firstRequest observer.Request, variables ...string,
 ) (_ *Runner, err error) {
 	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest}
 	ctx, r.cancel = context.WithCancel(ctx)
+	r.startCopy = func(variables ...string) (*Runner, error) {
+		return startServer(ctx, launcher, program, r.imageDirectory+"-copy", observer.Request{HasExactBlocks: true}, variables...)
+	}
 	defer func() {
 		if err != nil {
 			r.Close()
@@ -150,7 +157,7 @@ func startServer(
 	}
 	server := launcher.NewCommand(ctx, command[0], command[1:]...)
 	sandbox.PermitStreamSockets(server) // Python's multiprocessing and MPI need them. The observer checks each connect.
-	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())})
+	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())}, variables)
 	server.Stderr, server.WaitDelay = &r.stderr, time.Second
 	requests, err := server.StdinPipe()
 	if err != nil {
@@ -180,6 +187,9 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	r.accesses = variation.accesses
 	if err == nil {
 		err = r.rejectFailedSearches(img, output, variation.first)
+	}
+	if err == nil {
+		err = r.rejectEffectiveVariables()
 	}
 	if err != nil || variation.first.Status == 0 {
 		return nil, err

@@ -99,8 +99,8 @@ func (r *Runner) installSurroundings() error {
 	for _, entry := range invocation.DecodeList(encoded) {
 		name, isVariable := strings.CutPrefix(entry, variablePrefix)
 		if isVariable && !slices.ContainsFunc(r.server.Env, func(variable string) bool { return strings.HasPrefix(variable, name+"=") }) {
-			const advice = " (the sandbox lacks your variables; set it in the checker)"
-			r.missingVariables = append(r.missingVariables, observer.Search{Name: "the variable " + name + advice})
+			r.missingVariables = append(r.missingVariables, observer.Search{Name: describeVariable(name)})
+			r.untestedVariables = append(r.untestedVariables, name)
 		}
 	}
 	return r.directory.WriteFile(observer.SurroundingsPath, encoded, 0o400)

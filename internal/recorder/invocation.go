@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -203,9 +204,9 @@ func (h *hiddenLookups) findHiddenPath() string {
 	return h.filePath
 }
 
-// validateEnvironment returns an error for a variable that is set and not declared, if its name occurs in the program
-// but not in the recorder, which links the same runtime and SDK, or is a string constant of the program's own code. Reading a
-// variable makes no system call.
+// validateEnvironment returns an error for a variable that is set and not declared, if its name, alone or as the value of a
+// struct tag, occurs in the program but not in the recorder, which links the same runtime and SDK, or if a string constant of the
+// program's own code names it. Reading a variable makes no system call.
 func validateEnvironment(programPath string, declared []string) error {
 	peer, err := unix.GetsockoptUcred(remote.InheritedDescriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
@@ -220,17 +221,39 @@ func validateEnvironment(programPath string, declared []string) error {
 	if err != nil {
 		return fmt.Errorf("read the string constants of %s: %w", programPath, err)
 	}
-	delete(ownConstants, "_") // The shell sets it to the path of the command.
+	ownNames := listVariableNames(ownConstants, recorder)
+	delete(ownNames, "_") // The shell sets it to the path of the command.
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
 		isDeclared := slices.ContainsFunc(declared, func(other string) bool { return strings.HasPrefix(other, name+"=") })
-		if !isDeclared && name != "" && (ownConstants[name] || bytes.Contains(program, []byte(name)) && !bytes.Contains(recorder, []byte(name))) {
+		isOnlyInProgram := func(text string) bool {
+			return bytes.Contains(program, []byte(text)) && !bytes.Contains(recorder, []byte(text))
+		}
+		if !isDeclared && name != "" && (ownNames[name] || slices.ContainsFunc([]string{name, `:"` + name + `"`, `:"` + name + `,`}, isOnlyInProgram)) {
 			const format = "the program names the environment variable %s, which its sandbox lacks; " +
 				"pass --env %[1]s to store its value in the trace, or --env %[1]s= for an empty one"
 			return fmt.Errorf(format, name)
 		}
 	}
 	return nil
+}
+
+// listVariableNames returns constants, and the names that os.Expand finds in them. A constant can extend into its neighbors, such
+// as a message of the standard library, so a reference that the recorder has too does not count.
+func listVariableNames(constants map[string]bool, recorder []byte) map[string]bool {
+	names := maps.Clone(constants)
+	for constant := range constants {
+		if !utf8.ValidString(constant) {
+			continue
+		}
+		os.Expand(constant, func(name string) string {
+			if _, isSet := os.LookupEnv(name); isSet && !names[name] && !bytes.Contains(recorder, []byte("$"+name+" ")) {
+				names[name] = true
+			}
+			return ""
+		})
+	}
+	return names
 }
 
 // setArguments stores the encoded arguments of a rank.

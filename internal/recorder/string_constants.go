@@ -93,8 +93,8 @@ func listOwnConstants(programContent, recorderContent []byte) (map[string]bool, 
 	return constants, nil
 }
 
-// maximumConstantLength exceeds the length of the names that occur by chance in other strings.
-const maximumConstantLength = 64
+// maximumConstantLength exceeds the length of a line with variables for os.ExpandEnv, and of a short file of such lines.
+const maximumConstantLength = 4096
 
 func (e *goExecutable) newCollector(constants map[string]bool) func(address, length uint64) {
 	return func(address, length uint64) {

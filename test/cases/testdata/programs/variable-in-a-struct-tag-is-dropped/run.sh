@@ -2,7 +2,6 @@
 # Bug: record drops a variable with a short name that a Go program has only in a struct tag or in a text for os.ExpandEnv
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 # requires: go
-# known-bug
 export NO_COLOR=1 CGO_ENABLED=0
 finish_test() { echo "$2"; exit "$1"; }
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || finish_test 2 "SET-UP: no crashcut"
