@@ -41,6 +41,8 @@ type aligner struct {
 	ignoresContent bool
 	// toleratesMismatch means that the value never equals the preimage. Entries that are always present may then differ from it.
 	toleratesMismatch bool
+	// selectsVariants aligns all entries by their lengths. Of adjacent ones that exclude each other, the later are alternatives of the first.
+	selectsVariants bool
 	// hasEscapes means that the preimage is JSON with a backslash. If not, a string that needs one matches nothing, escaped or not.
 	hasEscapes bool
 }
@@ -112,11 +114,11 @@ func (a *aligner) alignLongest(caseCount int, alignCase func(index int) bool) bo
 	var longest *alignment
 	for index := range caseCount {
 		a.alignment = alignment{rest: start.rest}
-		if !alignCase(index) {
-			a.addAlternatives(start.rest, func() bool { return alignCase(index) })
-		} else if longest == nil || len(a.rest) < len(longest.rest) {
+		if alignCase(index) && (longest == nil || len(a.rest) < len(longest.rest)) {
 			longest = &alignment{a.pieces, a.rest}
 		}
+		// A text that may be short aligns too, but only up to its first difference.
+		a.addAlternatives(start.rest, func() bool { return alignCase(index) })
 	}
 	if longest != nil {
 		a.alignment = alignment{append(start.pieces, longest.pieces...), longest.rest}
@@ -205,22 +207,28 @@ func (a *aligner) alignEntries(opening, closing string, entries []guarded, align
 		}
 		return true
 	}
+	// previous is the condition of the last aligned entry.
+	previous := always
 	for start, end := 0, 0; start < len(entries); start = end {
 		for end < len(entries) && entries[end].condition == entries[start].condition {
 			end++
 		}
 		saved, alignedCount, isAligned := a.alignment, len(entryRemainders), entries[start].condition != never
+		if a.selectsVariants && entries[start].condition != always {
+			isAligned = isAligned && a.IsFeasible(append(a.getSolverPath(), previous, entries[start].condition))
+		}
 		for index := start; index < end && isAligned; index++ {
 			entryRemainders = append(entryRemainders, a.rest)
 			before := a.alignment
 			isAligned = alignRange(index, index+1, len(entryRemainders)-1)
-			if !isAligned && a.toleratesMismatch && !a.ignoresContent && a.applyFacts(entries[index].condition) == always {
+			if !a.ignoresContent && (a.selectsVariants || !isAligned && a.toleratesMismatch && a.applyFacts(entries[index].condition) == always) {
 				a.alignment, a.ignoresContent = before, true
 				isAligned = alignRange(index, index+1, len(entryRemainders)-1)
 				a.ignoresContent = false
 			}
 		}
 		if isAligned {
+			previous = entries[start].condition
 			continue
 		}
 		if entries[start].condition == always {
@@ -264,7 +272,12 @@ func (e *evaluator) listEncodedCollisions(
 		alternatives: map[preimageRange][]string{}, isPrefix: map[candidateKey]bool{}, toleratesMismatch: !isPossible,
 		hasEscapes: encoded.isJSON && strings.Contains(preimage, `\`),
 	}
-	if !a.alignValue(encoded.operand) || a.rest != "" {
+	isAligned := a.alignValue(encoded.operand) && a.rest == ""
+	if !isAligned && !isPossible { // Each variant of an entry may differ from the preimage.
+		a.alignment, a.selectsVariants = alignment{rest: preimage}, true
+		isAligned = a.alignValue(encoded.operand) && a.rest == ""
+	}
+	if !isAligned {
 		return nil, !isPossible
 	}
 	e.chargeWork(forkWork*len(a.pieces) + len(preimage)/bytesPerWork)
