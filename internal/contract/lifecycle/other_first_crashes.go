@@ -1,10 +1,12 @@
 package lifecycle
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -15,6 +17,9 @@ const (
 	otherCrashAttemptCount = 8
 	// addedNodeLimit bounds the nodes that it tries to add to each.
 	addedNodeLimit = 256
+	// classCostPerRun is the Runner.explorationCost that each run of the run budget grants to searchFirstCrashClasses: by default
+	// about 3 s. recordingCost is that of a restart on real servers, without its exploration.
+	classCostPerRun, recordingCost = 96, 10_000
 )
 
 // searchOtherFirstCrashes is searchPlacements for some maximal first crashes of candidate. All of them read the same, but the
@@ -45,6 +50,27 @@ func (s *search) searchOtherFirstCrashes(candidate secondcrash.Candidate, scenar
 			isSearched[hash], hasFailure = true, s.searchPlacements(crash, scenario)
 		}
 		random.Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
+	}
+	return hasFailure
+}
+
+// searchFirstCrashClasses is searchPlacements, and then searchOtherFirstCrashes, for each class of first crashes after which the
+// assertion at source can break. The pair that stands for a cause may be one that servers lack, while they have another.
+func (s *search) searchFirstCrashClasses(evaluation *secondcrash.Evaluation, source string, scenario *scenarioView) (hasFailure bool) {
+	costLimit := s.explorationCost + classCostPerRun*min(cmp.Or(s.runBudget, explore.DefaultRunBudget), 1<<32)
+	var candidates []secondcrash.Candidate
+	for candidate := range evaluation.IterateFirstCrashClasses(source) {
+		costLimit -= recordingCost
+		hasFailure = s.searchPlacements(candidate.FirstCrash, scenario)
+		if candidates = append(candidates, candidate); hasFailure || s.err != nil || s.explorationCost > costLimit {
+			return hasFailure
+		}
+	}
+	for _, candidate := range candidates {
+		costLimit -= otherCrashAttemptCount * recordingCost
+		if hasFailure = s.searchOtherFirstCrashes(candidate, scenario); hasFailure || s.err != nil || s.explorationCost > costLimit {
+			break
+		}
 	}
 	return hasFailure
 }

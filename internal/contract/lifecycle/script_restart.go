@@ -210,7 +210,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 		s.addCoverage("all second crashes of restart, after every first crash that passes", 0, "")
 	}
 	view := s.selectRanks(scenario, ranks)
-	if s.confirmCandidates(view, candidates); len(candidates) > 0 {
+	if s.confirmCandidates(view, evaluation, candidates); len(candidates) > 0 {
 		s.addDamagedFiles(view, evaluation)
 		s.addFileCopies(view, evaluation)
 		s.completeAssumptions(evaluation)
@@ -224,7 +224,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 
 // confirmCandidates reproduces candidates on real servers. An assertion that none of them breaks there may need
 // another execution. It leaves a limit unless the job decides that on the contract graph.
-func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcrash.Candidate) {
+func (s *search) confirmCandidates(scenario *scenarioView, evaluation *secondcrash.Evaluation, candidates []secondcrash.Candidate) {
 	isConfirmed, hasFailure := map[string]bool{}, map[string]bool{}
 	// The solver's first crashes are early. A witness after the last one shows the damage to all files.
 	if last := buildFinalCrashes(s.graph)[0]; len(candidates) > 0 && s.table.Evaluate(s.passing, last) {
@@ -242,6 +242,12 @@ func (s *search) confirmCandidates(scenario *scenarioView, candidates []secondcr
 	for _, candidate := range candidates {
 		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && s.err == nil {
 			isConfirmed[source] = s.searchOtherFirstCrashes(candidate, scenario)
+		}
+	}
+	isSearched := map[string]bool{}
+	for _, candidate := range candidates {
+		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && !isSearched[source] && s.err == nil {
+			isSearched[source], isConfirmed[source] = true, s.searchFirstCrashClasses(evaluation, source, scenario)
 		}
 	}
 	if s.graph.Trace.Execution.HasContractVerdict() {
