@@ -19,6 +19,9 @@ def write_fields(io, fields):
     %s
 def read_fields(io):
     return %s
+def fork_on_field(fields):
+    hash(fields[-1] if fields else "")
+    return fields
 def encode_fields(fields):
     return %s
 def setup(io):
@@ -71,7 +74,8 @@ func (g generator) generateCollidingText(original []byte) []byte {
 // generateJoinWorkload returns a script whose check takes the CRC of fields that it has joined. Most fields have one CRC in all versions.
 func (g generator) generateJoinWorkload() string {
 	versions, lengths, format := make([][]string, 2+g.IntN(4)/3), []int{12, 100, 400, 600}, joinFormats[g.IntN(len(joinFormats))]
-	if format == joinFormats[len(joinFormats)-1] {
+	isAtomic := format == joinFormats[len(joinFormats)-1]
+	if isAtomic {
 		lengths = append(lengths, 3000, 9000, 20_000)
 	}
 	for range 5 - len(versions) + g.IntN(2) {
@@ -79,7 +83,9 @@ func (g generator) generateJoinWorkload() string {
 		paddingLength := []int{0, 200, sectorSize, sectorSize + 77}[g.IntN(4)]
 		for index := range versions {
 			text := g.generateLetters(len(original))
-			if isColliding {
+			if isAtomic && g.IntN(6) == 0 {
+				text = g.generateLetters(lengths[g.IntN(len(lengths))])
+			} else if isColliding {
 				text = g.generateCollidingText(original)
 			}
 			versions[index] = append(versions[index], fmt.Sprintf(`%q + "p" * %d`, text, paddingLength))
@@ -90,7 +96,9 @@ func (g generator) generateJoinWorkload() string {
 		lists = append(lists, formatList(fields))
 	}
 	encoded := g.pickString(`"".join(fields)`, `"--".join(fields)`, `",".join(["head"] + fields)`, `json.encode({"z": 1, "fields": fields})`)
-	return fmt.Sprintf(joinSource, formatList(lists), format[0], format[1], encoded, g.IntN(len(versions)))
+	// fork_on_field makes the evaluator fork, so that some flows lack the checksummed content.
+	fields := fmt.Sprintf(g.pickString("%s", "%s", "fork_on_field(%s)"), format[1])
+	return fmt.Sprintf(joinSource, formatList(lists), format[0], fields, encoded, g.IntN(len(versions)))
 }
 
 // The lazy evaluator forks on a sector here, and no variant of a later field then equals the preimage.
