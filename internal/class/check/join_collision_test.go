@@ -121,6 +121,26 @@ func TestJoinedFieldsCollideIfNoneHasTheChecksummedContent(t *testing.T) {
 	}
 }
 
+// A short version adds a variant to only the first sector of a long field.
+func TestLongJoinedFieldCollidesBesideAShortVersion(t *testing.T) {
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
+	g, format := generator{rand.New(rand.NewPCG(2, 0))}, joinFormats[len(joinFormats)-1]
+	for shortIndex := 1; shortIndex < 3; shortIndex++ {
+		lists := make([]string, 3)
+		for index := range lists {
+			length := 20_000
+			if index == shortIndex {
+				length = 600
+			}
+			lists[index] = fmt.Sprintf(`[%q, "last"]`, g.generateCollidingText(make([]byte, length)))
+		}
+		source := fmt.Sprintf(joinSource, formatList(lists), format[0], format[1], `",".join(fields)`, 0)
+		f := newFixture(t, source, workload.Options{SectorSize: sectorSize})
+		f.requireSameFailures(f.findClasses(false, 0), f.findClasses(true, 0))
+	}
+}
+
 func TestCollisionsOfJoinedFieldsMatchStockInterpreter(t *testing.T) {
 	compareRandomWorkloads(t, *workloadCount/2, generator.generateJoinWorkload)
 }

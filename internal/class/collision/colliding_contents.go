@@ -10,12 +10,18 @@ import (
 const collidingContentLimit = 64
 
 // ListCollidingContents returns the mixtures of pieces that differ from preimage and collide with it structurally. The variants
-// with one index count as a version. isComplete is false if there are too many.
-func ListCollidingContents(a checksum.Algorithm, pieces [][]string, preimage Content) (contents []Content, isComplete bool) {
+// with one index count as a version, and so does each element of versions, whose times are ignored. isComplete is false if there are too many.
+func ListCollidingContents(a checksum.Algorithm, pieces [][]string, versions [][]Change, preimage Content) (contents []Content, isComplete bool) {
 	var history []Change
 	for index, variants := range pieces {
-		for variant := range variants {
-			history = append(history, Change{Time: int32(variant), Piece: index, Value: variant})
+		history = append(history, Change{Piece: index})
+		for variant := 1; variant < len(variants); variant++ {
+			history = append(history, Change{Time: int32(len(versions) + variant), Piece: index, Value: variant})
+		}
+	}
+	for index, version := range versions {
+		for _, change := range version {
+			history = append(history, Change{Time: int32(1 + index), Piece: change.Piece, Value: change.Value})
 		}
 	}
 	m := NewMixtures(a, pieces, []int{len(pieces)}, history)

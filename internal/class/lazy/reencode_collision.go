@@ -35,6 +35,8 @@ type aligner struct {
 	alignment
 	// alternatives holds the contents that may replace a range of the preimage.
 	alternatives map[preimageRange][]string
+	// textVersions has the contents of the texts that were aligned by their lengths, and that no parser has cut out.
+	textVersions [][]placedContent
 	// isPrefix memoizes compareCandidate. The cases of a string that may end at any later quote share most of their sectors.
 	isPrefix map[candidateKey]bool
 	// ignoresContent is set while a part that the preimage lacks is aligned by its length alone.
@@ -49,6 +51,12 @@ type aligner struct {
 
 // preimageRange is the first length bytes of the last restLength.
 type preimageRange struct{ restLength, length int }
+
+// placedContent is a candidate for the range of the preimage that starts restLength bytes before its end.
+type placedContent struct {
+	restLength int
+	content    string
+}
 
 // candidateKey identifies a candidate for a range by its memory.
 type candidateKey struct {
@@ -164,6 +172,7 @@ func (a *aligner) alignText(t *text) bool {
 	// longest is the alignment at the last possible length of t so far.
 	longest, isAligned := a.alignment, false
 	var start int64
+	firstVersion := len(a.textVersions)
 lengths:
 	for _, end := range t.length.listValues() {
 		for current := range a.iteratePieces(t, start, end) {
@@ -174,6 +183,9 @@ lengths:
 					quoted := a.encodeLeaf(starlark.String(variant))
 					variants = append(variants, quoted[1:len(quoted)-1])
 				}
+			}
+			if a.ignoresContent && t.terminator == "" {
+				a.extendVersions(firstVersion, variants)
 			}
 			if !a.appendPiece(variants...) {
 				break lengths
@@ -186,6 +198,38 @@ lengths:
 	}
 	a.alignment = longest
 	return isAligned && (!a.isJSON || a.appendPiece(`"`))
+}
+
+// extendVersions appends each of variants to one of the textVersions from the index first on.
+func (a *aligner) extendVersions(first int, variants []string) {
+	for index, variant := range variants {
+		if first+index == len(a.textVersions) {
+			a.textVersions = append(a.textVersions, nil)
+		}
+		a.textVersions[first+index] = append(a.textVersions[first+index], placedContent{len(a.rest), variant})
+	}
+}
+
+// listIrregularVersions returns those textVersions whose contents have different indexes in the elements of pieces.
+func (a *aligner) listIrregularVersions(pieces [][]string) (versions [][]collision.Change) {
+	indexes := make(map[preimageRange]int, len(a.pieces))
+	for index, current := range a.pieces {
+		indexes[current] = index
+	}
+	for _, contents := range a.textVersions {
+		var version []collision.Change
+		variants := map[int]bool{0: true}
+		for _, placed := range contents {
+			if index, isPiece := indexes[preimageRange{placed.restLength, len(placed.content)}]; isPiece {
+				variant := max(0, slices.Index(pieces[index], placed.content))
+				version, variants[variant] = append(version, collision.Change{Piece: index, Value: variant}), true
+			}
+		}
+		if len(variants) > 2 && !slices.ContainsFunc(versions, func(other []collision.Change) bool { return slices.Equal(other, version) }) {
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }
 
 // alignEntries aligns the entries of a container, and skips each optional one that does not continue the preimage.
@@ -285,5 +329,5 @@ func (e *evaluator) listEncodedCollisions(
 	for index, current := range a.pieces {
 		pieces[index] = append([]string{preimage[len(preimage)-current.restLength:][:current.length]}, a.alternatives[current]...)
 	}
-	return collision.ListCollidingContents(algorithm, pieces, collision.Content{preimage})
+	return collision.ListCollidingContents(algorithm, pieces, a.listIrregularVersions(pieces), collision.Content{preimage})
 }
