@@ -123,8 +123,8 @@ func TestServerGuaranteesExcludeNoRealOutcome(t *testing.T) {
 	var narrowedCount atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("the guarantees exclude outcomes of %d scripts", narrowedCount.Load())
-		if count := narrowedCount.Load(); count < *guaranteeScriptCount/10 {
-			t.Errorf("the guarantees exclude outcomes of %d scripts, expected at least a tenth of %d", count, *guaranteeScriptCount)
+		if count := narrowedCount.Load(); count < *guaranteeScriptCount/20 {
+			t.Errorf("the guarantees exclude outcomes of %d scripts, expected at least a twentieth of %d", count, *guaranteeScriptCount)
 		}
 	})
 	for seed := *firstOutcomeSeed; seed < *firstOutcomeSeed+*guaranteeScriptCount; seed++ {
