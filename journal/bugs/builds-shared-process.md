@@ -8,7 +8,7 @@
 - **Fix:** a job records its first execution twice, and refuses the build if the kinds of events differ. `log.Fatal` panics in a target. After 20,000
   exchanges without a change, the requests of a `Save` in a scenario fail.
 - **Still open:** a correct build with such a cache is refused, and gets no fresh state: that needs a process for each server and rank of every
-  execution. `os.Exit` is not intercepted. A poll that sleeps on the real clock reaches the limit only after that time.
+  execution. [Exits and sleeps](builds-exit-and-sleep.md) have their own entry.
 - **Cost:** one more recording per job.
 - **Test:** `TestPackageLevelStateIsRefused`, `TestVerdictOfAChangedBuild`; cases `builds/process-state-skips-the-code-of-a-restart`,
   `builds/process-state-fails-a-correct-library` and `builds/exit-of-the-build-gives-no-verdict`.

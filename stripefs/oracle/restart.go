@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
-	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -119,7 +117,7 @@ type restartedCluster struct {
 	failedErrno syscall.Errno
 	// failedCallSite is the line that made the first client call which failed.
 	failedCallSite record.Site
-	// limitsWaits applies scenarioWaitLimit.
+	// limitsWaits applies scenarioWaitLimit also outside a Save.
 	limitsWaits bool
 	// hasProductionServers selects recordProductionJob.
 	hasProductionServers bool
@@ -139,9 +137,11 @@ func (c *restartedCluster) wrapDisks() []disk.Disk {
 // recordJob starts the servers, and records job on them.
 func (c *restartedCluster) recordJob(job record.Job) (*trace.Trace, error) {
 	if c.hasProductionServers {
-		return c.recordProductionJob(job)
+		return c.recordWithWaitLimit(job, c.recordProductionJob)
 	}
-	return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), c.startServer, job)
+	return c.recordWithWaitLimit(job, func(job record.Job) (*trace.Trace, error) {
+		return record.RecordRestart(context.Background(), c.trace.Servers, c.wrapDisks(), c.startServer, job)
+	})
 }
 
 // recordUse calls prepare once the servers have started, and returns the trace of run with c.calls as its setup.
@@ -213,18 +213,6 @@ type errorLoggingRank struct {
 	record.Rank
 	cluster  *restartedCluster
 	lastSite record.Site
-	// waitCount counts the exchanges since the last call that has changed something.
-	waitCount int
-}
-
-// scenarioWaitLimit is the waitCount at which a call is taken never to return, as after a fault.
-const scenarioWaitLimit = 20_000
-
-func (r *errorLoggingRank) Exchange(requests []wire.Request) ([][]byte, error) {
-	if r.waitCount++; r.waitCount > scenarioWaitLimit && r.cluster.limitsWaits {
-		return nil, fmt.Errorf("the call does not return within %d exchanges: %w", scenarioWaitLimit, syscall.ETIMEDOUT)
-	}
-	return r.Rank.Exchange(requests)
 }
 
 func (r *errorLoggingRank) BeginCall(name string, site record.Site) {
@@ -235,8 +223,6 @@ func (r *errorLoggingRank) BeginCall(name string, site record.Site) {
 func (r *errorLoggingRank) EndCall(details record.Call, isSuccessful bool) {
 	if !isSuccessful {
 		r.cluster.failedCallSite = cmp.Or(r.cluster.failedCallSite, r.lastSite)
-	} else if changesObject(&details) {
-		r.waitCount = 0
 	}
 	if r.cluster.model != nil {
 		r.cluster.model.addCall(&details, isSuccessful)

@@ -87,7 +87,7 @@ func checkLaterPruning(t *trace.Trace, recovered task.Restart) error {
 			return slices.ContainsFunc(t.Calls, func(call trace.Call) bool { return call.Created && call.FileID == id })
 		}
 		_, err := r.recordUse(1, func() error { return nil }, r.saveLater)
-		if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Damage == damageStepNotPruned {
+		if failure, isFailure := errors.AsType[*task.Failure](err); isFailure && failure.Damage == damageStepNotPruned || errors.Is(err, task.ErrLongWait) {
 			return err
 		}
 	}

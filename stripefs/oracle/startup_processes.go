@@ -68,7 +68,8 @@ func (c *processCluster) startProcesses() {
 		}
 		return handler, err
 	}
-	c.session, c.stopFunctions = stripefs.NewSession(&errorLoggingRank{Rank: rank, cluster: c.restartedCluster}), nil
+	limited := &waitLimitingRank{Rank: rank, cluster: c.restartedCluster}
+	c.session, c.stopFunctions = stripefs.NewSession(&errorLoggingRank{Rank: limited, cluster: c.restartedCluster}), nil
 }
 
 // changeFiles makes each kind of change in directory, and moves files and a directory to otherDirectory. The new names end in suffix.

@@ -33,20 +33,37 @@ func TestCorrectBuildWithAPackageLevelCachePasses(t *testing.T) {
 		compareCheckStatus(t, exitPassed, "--target", targetPath, writeWorkload(t, sharedStepScript)))
 }
 
-func TestExitOfRecoveryIsAFinding(t *testing.T) {
-	testutil.SkipLongTest(t)
-	t.Parallel()
-	targetPath := buildChangedTarget(t, overlay.Edit{
-		File: recoveryFile, Function: "walkEntry", Old: `return local.Unlink(getEntryPath(directory, name))`, New: `syscall.Exit(1); return nil`,
-	})
-	testutil.ExpectKnownBug(t, "an exit of recovery ends the target's process",
-		compareCheckStatus(t, exitFailed, "--target", targetPath, writeWorkload(t, sharedStepScript)))
-}
-
 func TestErrorHandlerAfterALongPollIsJudged(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
 	scriptPath := writeWorkload(t, fmt.Sprintf(handlerScript, 2, `[io.exists("/out") for _ in range(1500)]; io.mkdir("/wrong")`))
 	testutil.ExpectKnownBug(t, "the executions with a fault have no search of schedules and polls",
 		compareCheckStatus(t, exitFailed, "--faults", "io-error", scriptPath))
+}
+
+func TestExitOfRecoveryWithStatusZeroIsAFinding(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	targetPath := buildChangedTarget(t, overlay.Edit{
+		File: recoveryFile, Function: "walkEntry", Old: `return local.Unlink(getEntryPath(directory, name))`, New: `syscall.Exit(0); return nil`,
+	})
+	testutil.ExpectKnownBug(t, "an exit of recovery with status 0 ends the target's process",
+		compareCheckStatus(t, exitFailed, "--target", targetPath, writeWorkload(t, sharedStepScript)))
+}
+
+func TestRestartWhoseSaveWaitsHasAVerdict(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	targetPath := buildWaitingTarget(t, `if err != nil { return err }; time.Sleep(time.Second)`)
+	scriptPath := writeWorkload(t, `
+def run(io, rank):
+    io.checkpoint("/checkpoints", 1, "state")
+def restart(io):
+    io.attempt(io.checkpoint, "/checkpoints", 1, "state")
+def check(io):
+    if not io.exists("/checkpoints"):
+        fail("restart has not saved a step")
+`)
+	testutil.ExpectKnownBug(t, "the lazy evaluator replays a Save on the real clock",
+		compareCheckStatus(t, exitFailed, "--timeout", "20s", "--target", targetPath, scriptPath))
 }

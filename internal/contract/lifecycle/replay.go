@@ -28,6 +28,8 @@ type Runner struct {
 	explorationCost int64
 	// hasPreimages means that the script's oracle has run on all first crashes.
 	hasPreimages bool
+	// waitingScenarios has the names of the scenarios that have returned task.ErrLongWait.
+	waitingScenarios []string
 }
 
 // NewRunner returns a runner. It takes time linear in the size of graph.

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -110,10 +111,24 @@ func (r *Runner) recordScenario(
 ) (*secondTrace, protocol.ReplayResult) {
 	second := &secondTrace{runner: r, firstCrash: crash, scenario: scenario, recovery: recovery}
 	run := r.selectRun(crash, scenario)
-	result := runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) (err error) {
-		second.recorded, err = run(r.newRestart(crash, disks, recovery))
-		return err
-	})
+	hasVirtualTime := slices.Contains(r.waitingScenarios, scenario.Name)
+	var result protocol.ReplayResult
+	var err error
+	runScenario := func() {
+		result = runAsTask(scenario.Name, scenario.Layer, disks, func(disks []disk.Disk) error {
+			restart := r.newRestart(crash, disks, recovery)
+			restart.HasVirtualTime = hasVirtualTime
+			second.recorded, err = run(restart)
+			return err
+		})
+	}
+	if hasVirtualTime {
+		runInVirtualTime(runScenario)
+	} else if runScenario(); errors.Is(err, task.ErrLongWait) {
+		// The first run has changed disks, and the caller may still use the image of r.builder.
+		r.waitingScenarios = append(r.waitingScenarios, scenario.Name)
+		return r.recordRestart(crash, image.NewBuilder(r.graph).Build(crash).GetDisks(), scenario)
+	}
 	if !hasPassed(result) {
 		return nil, result
 	}
