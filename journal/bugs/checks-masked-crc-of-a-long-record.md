@@ -11,3 +11,11 @@
   files of 64 MiB, and 40% of those of 256 MiB.
 - **Cost:** at most 128 more sets per sector, beside 1,024, so up to an eighth more real chance collisions.
 - **Test:** `TestLongRecordWithAMaskedCRCCollides`, `TestLongRecordCollidesTogetherWithAShortOneInsideIt`.
+
+## An intermediate version that is written in random order
+
+- **Found by:** seed 880594 of `TestCollisionsOfVerifiedRangesAgreeWithWholeImages`.
+- **Cause:** a run of the history counted only if its last sector had just changed, or if its trailer was known. Unaligned writes hid that version from the principal ones.
+- **Fix:** `addRun` also accepts every run of a history with at most 2^21 of them, and a run with the sectors of another collision.
+- **Still open:** in a longer history, a masked record with only one earlier version depends on the principal versions.
+- **Cost:** a real chance collision in up to 0.05% more of the small files with three contents of a sector.

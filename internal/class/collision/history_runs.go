@@ -8,6 +8,9 @@ import (
 // historyScanLimit bounds the sectors that findHistoryRuns visits if it scans all of them at each time.
 const historyScanLimit = 1 << 27
 
+// historyRunLimit is the number of runs through a change, over all times, up to which each that cancels counts. findRuns accepts as many.
+const historyRunLimit = 2 * distanceLimit * distanceLimit
+
 // runVersion is a run of sectors whose differences have cancelled at some time.
 type runVersion struct {
 	// sectors are the differing ones, and variants is parallel to it.
@@ -33,6 +36,7 @@ func (s *collisionSearch) findHistoryRuns() {
 	}
 	sectorCount := len(s.differences)
 	scan := historyScan{collisionSearch: s, variants: make([]int, sectorCount), changeTimes: make([]int, sectorCount)}
+	scan.hasFewRuns = float64(len(times))*float64(sectorCount)*float64(sectorCount)/4 <= historyRunLimit
 	scan.slots = make([]paritySlot, 4<<bits.Len(uint(sectorCount)))
 	scan.current = make([]uint32, sectorCount)
 	for sector, differences := range s.differences {
@@ -67,6 +71,8 @@ type historyScan struct {
 	slots []paritySlot
 	// isAdded holds the first sector, the end and a hash of the variants of each element of runVersions.
 	isAdded map[[3]int]bool
+	// hasFewRuns means that the history is within historyRunLimit.
+	hasFewRuns bool
 }
 
 // paritySlot is empty unless time is that of the running scan.
@@ -116,6 +122,7 @@ func (s *historyScan) scanRange(first, end, since, time int) {
 }
 
 // addRun adds a cancelling run unless it is put down to chance. The short ones that end with a change are as few as those of findRuns.
+// So are those with the sectors of an earlier collision, which is another version of the same record.
 func (s *historyScan) addRun(start, end int, endsWithChange bool) {
 	var run runVersion
 	hash := 0
@@ -126,7 +133,9 @@ func (s *historyScan) addRun(start, end int, endsWithChange bool) {
 		}
 	}
 	key := [3]int{run.sectors[0], end, hash}
-	if s.isAdded[key] || (!endsWithChange || len(run.sectors) > distanceLimit) && !s.isRecord(run, start) {
+	isAmongFew := s.hasFewRuns || endsWithChange && len(run.sectors) <= distanceLimit
+	hasSameSectors := func(sectors []int) bool { return slices.Equal(sectors, run.sectors) }
+	if s.isAdded[key] || !isAmongFew && !slices.ContainsFunc(s.collisions, hasSameSectors) && !s.isRecord(run, start) {
 		return
 	}
 	if s.isAdded == nil {

@@ -102,7 +102,11 @@ func (f recordFile) listMixtures(graph *persistence.Graph, eventVersions []int) 
 func TestCollisionsOfVerifiedRangesAgreeWithWholeImages(t *testing.T) {
 	t.Parallel()
 	collidingCount := uint64(0)
-	for seed := *firstFileSeed; seed < *firstFileSeed+*recordFileCount; seed++ {
+	seeds := []uint64{880594} // The last write of a version of a masked record lies in its middle.
+	for index := range *recordFileCount {
+		seeds = append(seeds, *firstFileSeed+index)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 12))
 		f := drawRecordFile(random)
 		events, eventVersions := f.drawWrites(random)
@@ -134,7 +138,7 @@ func TestCollisionsOfVerifiedRangesAgreeWithWholeImages(t *testing.T) {
 			collidingCount++
 		}
 	}
-	if t.Logf("%d of %d files have a collision", collidingCount, *recordFileCount); collidingCount < *recordFileCount/2 {
+	if t.Logf("%d of %d files have a collision", collidingCount, len(seeds)); collidingCount < *recordFileCount/2 {
 		t.Error("expected a collision in half of the files")
 	}
 }
