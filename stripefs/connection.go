@@ -155,6 +155,7 @@ func (c *connection) callServers(envelopes []requestEnvelope) ([]responseEnvelop
 
 // settleReply resends envelope until reply is final.
 func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope) error {
+	message := envelope.message
 	for attempt, errorCount, lateCount := 0, 0, 0; attempt < maximumAttempts; attempt++ {
 		isBackedUp, err := c.updateBackup(envelope.server, reply)
 		switch {
@@ -171,6 +172,11 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 		case reply.Status == lateStatus:
 			lateCount++
 			envelope.Priority = c.newPriorityRequest(lateCount)
+			if envelope.server >= MetadataServerCount {
+				envelope.message = nil // The server has retained it.
+			}
+		case reply.Status == missingMessageStatus:
+			envelope.message = message
 		case reply.Status == unknownTokenStatus:
 			envelope.VerifiedFor, err = reply.StartToken, c.verifyStartToken()
 		case reply.Status != resendStatus:

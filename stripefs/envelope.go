@@ -118,6 +118,8 @@ const (
 	lateStatus
 	// unknownTokenStatus asks for the same request with VerifiedFor.
 	unknownTokenStatus
+	// missingMessageStatus asks for the same request with its message. See retained_messages.go.
+	missingMessageStatus
 )
 
 type responseEnvelope struct {

@@ -23,6 +23,8 @@ type conflictTracker struct {
 	droppedStamp   stamp
 	// priority is nil unless the server waits for a resend. See resend_priority.go.
 	priority *priorityGrant
+	// retainedMessages is ordered by expiry. See retained_messages.go.
+	retainedMessages []retainedMessage
 }
 
 func (s *restartableServer) getReplyStamp() stamp {

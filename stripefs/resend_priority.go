@@ -9,8 +9,9 @@ import "time"
 const (
 	// lateCountBeforePriority is the number of lateStatus replies after which a client asks for priority.
 	lateCountBeforePriority = 3
-	// The duration doubles with each lateStatus, so that it exceeds the round trip of a slow client.
-	initialPriorityDuration, maximumPriorityDuration = 10 * time.Millisecond, 2 * time.Second
+	// The duration doubles with each lateStatus, so that it exceeds the round trip of a slow client. A resend within the duration is not
+	// late, so the duration stays below twice that round trip. The maximum is the time for which a client waits for a server that is down.
+	initialPriorityDuration, maximumPriorityDuration = 10 * time.Millisecond, 10 * time.Minute
 )
 
 type priorityRequest struct {

@@ -19,7 +19,7 @@ func TestCallEndsDespiteContinuousConflicts(t *testing.T) {
 		"move": newRenameCall("/file", "/a/new"), "rmdir": newPathCall((*stripefs.Client).Rmdir, "/a"),
 		"truncate": newTruncateCall("/file", 5), "write": newWriteCall("/file", 0, threeUnits),
 	} {
-		for _, roundTrip := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 300 * time.Millisecond, 5 * time.Second} {
 			cluster := startFaultyCluster(t, stripefs.DefaultModel)
 			other := stripefs.NewClient(cluster)
 			runCalls(t, other, newCreateCall("/file"), newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/b/c"))
