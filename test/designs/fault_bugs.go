@@ -199,7 +199,7 @@ var laterFaultBugs = []mutants.Mutant{
 	{
 		Name: "retire-not-idempotent", Description: "the retry of a move's last step fails, because the old name is already removed",
 		Edits: []overlay.Edit{{
-			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "in.Name)); ignoreNotFound(err) != nil", New: "in.Name)); err != nil",
+			File: "stripefs/metadata_rename.go", Function: "retireIntent", Old: "else if ignoreNotFound(err) != nil", New: "else",
 		}},
 		Expected: mutants.FilesystemFinding, Title: ".* if a disk .* fails in .*(retireIntent|syncDirectory)",
 	},

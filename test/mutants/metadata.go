@@ -91,8 +91,8 @@ var metadataMutants = []Mutant{
 		Description: "the intent is removed before the old name",
 		Edits: []overlay.Edit{
 			{File: renameFile, Function: "retireIntent", Old: `if err := s.disk.Unlink(getIntentPath(entry.ID)); ignoreNotFound(err) != nil { return err }`},
-			{File: renameFile, Function: "retireIntent", Old: `s.getDirectory(in.ID).noteChange(in.Name)`,
-				New: `if err := s.disk.Unlink(getIntentPath(entry.ID)); err != nil { return err }; s.getDirectory(in.ID).noteChange(in.Name)`},
+			{File: renameFile, Function: "retireIntent", Old: `if err := s.disk.Unlink(getEntryPath(in.ID, in.Name));`,
+				New: `if err := s.disk.Unlink(getIntentPath(entry.ID)); err != nil { return err }; if err := s.disk.Unlink(getEntryPath(in.ID, in.Name));`},
 		},
 		Expected: FilesystemFinding, Ordering: `atomicity rename/unlink rename/unlink|order rename/unlink rename/create`, ExtraFindingCount: 1,
 	},
