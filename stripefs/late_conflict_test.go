@@ -87,24 +87,31 @@ func TestLateChangeOfNameHasNoEffectAfterConflict(t *testing.T) {
 	}
 }
 
-// Unrelated renames of a directory make each send of the unlink late, before the other job has stored anything. 64 exchanges have over 50 sends.
+// Unrelated renames of a directory make each send of the unlink late, before the other job has stored anything. They stop after 64 exchanges,
+// which have over 50 sends, because the other client outlasts each priority. The kills continue until the unlink ends.
 func TestFourthSendOfKilledClientDestroysNoLaterFile(t *testing.T) {
 	t.Parallel()
-	for exchangeCount := range 64 {
+	const conflictCount = 64
+	for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
 		cluster := startFaultyCluster(t, stripefs.DefaultModel)
 		other, remainingCount := stripefs.NewClient(cluster), exchangeCount
 		runCalls(t, other, newCreateCall("/file"), newPathCall((*stripefs.Client).Mkdir, "/a"))
 		var delayed []wire.Request
-		_, _ = cluster.newInterceptedClient(func(requests []wire.Request) error {
+		_, err := cluster.newInterceptedClient(func(requests []wire.Request) error {
 			if remainingCount--; remainingCount == -1 {
 				delayed = cloneRequests(requests)
 			}
 			if remainingCount < 0 {
 				return errKilled
 			}
-			runCalls(t, other, newRenameCall("/a", "/b"), newRenameCall("/b", "/a"))
+			if exchangeCount-remainingCount <= conflictCount {
+				runCalls(t, other, newRenameCall("/a", "/b"), newRenameCall("/b", "/a"))
+			}
 			return nil
 		}).Unlink("/file")
+		if isKilled = remainingCount < 0; !isKilled && (err != nil || exchangeCount <= conflictCount) {
+			t.Errorf("the unlink returned %v after %d exchanges, expected success after more than %d", err, exchangeCount, conflictCount)
+		}
 		runCalls(t, other, newCreateCall("/file"), newSyncedWriteCall("/file", 0, 100), (*stripefs.Client).SyncAll)
 		expected := describeTree(t, other, "/")
 		testutil.RequireValue(cluster.Exchange(delayed))(t)

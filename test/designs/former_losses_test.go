@@ -17,6 +17,18 @@ var formerLosses = []mutants.Mutant{
 		Expected: "application", Title: "check failed if a rank is killed.*",
 	},
 	{
+		Name: "unchanged-call-completed", Description: "a helper takes the remaining locks of a dead client's rename, and replaces a later directory",
+		Edits:    []overlay.Edit{{File: "stripefs/reply_cache.go", Function: "isAbortable", Old: "!envelope.MustComplete", New: "false"}},
+		Workload: "directory_takeover.star", Flags: []string{"--faults", "rank-kill"},
+		Expected: "application", Title: "check failed if a rank is killed.*",
+	},
+	{
+		Name: "replacement-completed", Description: "a helper commits the move of a dead client over a file that was synced since through a handle",
+		Edits:    []overlay.Edit{{File: "stripefs/reply_cache.go", Function: "isAbortable", Old: "s.replacesFile(in)", New: "false"}},
+		Workload: "handle_takeover.star", Flags: []string{"--faults", "rank-kill"},
+		Expected: "application", Title: "check failed if a rank is killed.*",
+	},
+	{
 		Name: "both-servers-start-empty", Description: "metadata1 gets empty tables while metadata0 is restored from an earlier export",
 		Edits: []overlay.Edit{
 			{File: "stripefs/activation.go", Function: "restoreMetadataServer", Old: "if server != 0 {", New: "if false {"},
