@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"runtime"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -21,11 +20,7 @@ func TestGoProgramKeepsItsArgumentsAndItsScript(t *testing.T) {
 	refusal = w.runCommand(2, "record", "--env", "UNSET_VARIABLE", "--output", "unset.trace", "--", "./fields")
 	w.requireText(refusal.stderr, "UNSET_VARIABLE")
 	w.runCommand(0, "record", "--output", "exit.trace", "--", "./fields", "-exit")
-	if runtime.GOARCH == "amd64" {
-		w.requireText(w.runCommand(1, "check", "exit.trace").stdout, "exits with status 1")
-	} else {
-		w.requireText(w.runCommand(3, "check", "exit.trace").stdout, "exit status 1")
-	}
+	w.requireText(w.runCommand(3, "check", "exit.trace").stdout, "exit status 1")
 	w.writeFile("settings", "x")
 	refusal = w.runCommand(2, "record", "--output", "file.trace", "--", "./fields", w.getPath("settings"))
 	w.requireText(refusal.stderr, "--sandbox-read")

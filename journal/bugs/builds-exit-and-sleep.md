@@ -4,8 +4,8 @@
 - **Symptom:** `os.Exit` in recovery ended the target's process, and the job was `UNKNOWN`. A `Save` that polled every 100 ms for a lock
   which a crash had left needed 33 minutes per scenario to reach the limit of 20,000 exchanges.
 - **Cause:** tasks and scenarios run in the target's process, with its exit and its real clock.
-- **Fix of the exit:** a target replaces the first instruction of `syscall.Exit` by a jump. An exit with an error status, by code that the SDK has called,
-  becomes a panic, as `log.Fatal` does. It therefore has the findings of the same build with a panic. The SDK's own exits and those of `main` stay exits.
+- **Failed attempt for the exit, which stays open:** a target replaced the first instruction of `syscall.Exit` by a jump to a panic. That was undone: a recovery that
+  recovers from panics then hides its exit, which turns a missing verdict into a false pass, and it worked only on amd64 with writable code.
 - **Fix of the wait:** after 2 s without a change, a scenario is discarded, and runs again on a new image in the virtual time of `testing/synctest`. That clock starts at the
   real time, and each exchange advances it. The limit on exchanges is the same in both runs, so the load decides only which clock runs, and a lock that expires after an hour passes.
   A caller that retries after any error panics at twice the limit.
@@ -13,6 +13,5 @@
   lazily created package-level channel, which cannot be shared between two such clocks.
 - **Failed attempt:** cancelling the recording. Its ranks unwind by errors, which a poll can ignore.
 - **Still open:** the lazy evaluator replays a `Save` of the script's `restart` once per call, on the real clock and without that limit. The executions of `--faults` also use the real clock.
-  An exit on arm64, with status 0 or in a goroutine of the build still ends the process. A recovery that recovers from panics also hides an exit.
-- **Cost:** 2 s per waiting scenario and unit. Its witness is confirmed in memory instead of real directories. Targets link package `testing`, and have one private page of code.
-- **Test:** `TestExitOfRecoveryIsAFinding`, `TestSaveThatWaitsOnTheRealClockHasAVerdict`; the case `builds/save-that-waits-after-a-crash-hangs-the-job`.
+- **Cost:** 2 s per waiting scenario and unit. Its witness is confirmed in memory instead of real directories. Targets link package `testing`.
+- **Test:** `TestExitOfRecoveryIsAFinding` (an expected failure), `TestSaveThatWaitsOnTheRealClockHasAVerdict`; the case `builds/save-that-waits-after-a-crash-hangs-the-job`.

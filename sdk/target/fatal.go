@@ -26,9 +26,8 @@ func (w fatalWriter) Write(message []byte) (int, error) {
 	return w.Writer.Write(message)
 }
 
-// convertFatalToPanic lets log.Fatal and os.Exit end one server or task. They all run in this process, which recovers from their panics.
+// convertFatalToPanic lets log.Fatal end one server or task. They all run in this process, which recovers from their panics.
 var convertFatalToPanic = sync.OnceFunc(func() {
 	log.SetFlags(0) // The message becomes part of a finding, which must not depend on the time.
 	log.SetOutput(fatalWriter{log.Writer()})
-	convertExitToPanic()
 })

@@ -41,13 +41,13 @@ func TestErrorHandlerAfterALongPollIsJudged(t *testing.T) {
 		compareCheckStatus(t, exitFailed, "--faults", "io-error", scriptPath))
 }
 
-func TestExitOfRecoveryWithStatusZeroIsAFinding(t *testing.T) {
+func TestExitOfRecoveryIsAFinding(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
 	targetPath := buildChangedTarget(t, overlay.Edit{
-		File: recoveryFile, Function: "walkEntry", Old: `return local.Unlink(getEntryPath(directory, name))`, New: `syscall.Exit(0); return nil`,
+		File: recoveryFile, Function: "walkEntry", Old: `return local.Unlink(getEntryPath(directory, name))`, New: `syscall.Exit(1); return nil`,
 	})
-	testutil.ExpectKnownBug(t, "an exit of recovery with status 0 ends the target's process",
+	testutil.ExpectKnownBug(t, "an exit of recovery ends the target's process",
 		compareCheckStatus(t, exitFailed, "--target", targetPath, writeWorkload(t, sharedStepScript)))
 }
 
