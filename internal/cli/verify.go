@@ -116,7 +116,8 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 				return err
 			}
 			if len(unused) > 0 && strings.HasPrefix(conclusion, string(triage.Absent)) {
-				conclusion, status = conclusion+"; the script changes other files than "+strings.Join(unused, ", "), exitIncomplete
+				conclusion += "; the check may skip an assertion, because the script no longer makes the same changes to " + strings.Join(unused, ", ")
+				status = exitIncomplete
 			}
 		}
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))

@@ -7,6 +7,6 @@
 - **Fix:** the status is also 3 for a file outside the finding that `check` or `restart` can look for, if the earlier run changed it and the new one does not,
   or if the new one no longer writes one of their literals to it. Names have hexadecimal digits if a literal has `%x`, and any case if the code changes the case of a text.
 - **Argument:** a check skips its assertion because of what it reads. It can see that a file exists, and what that holds; the rule now covers both.
-- **Limit:** a status that is a number or has over 4,096 bytes counts only if the run no longer changes its file.
+- **Limit:** see `gate-status-with-other-final-bytes.md`.
 - **Cost:** a correct fix has the status 3 if it stops updating a file that the check still names.
 - **Tests:** `reports/verify-passes-renamed-status-file`, and `TestUnusedPathsAreThoseThatTheCheckCanLookFor`.

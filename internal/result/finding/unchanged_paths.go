@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"bytes"
 	"maps"
 	"path"
 	"slices"
@@ -9,21 +10,20 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// statusLengthLimit is the length up to which the data of a write can be a status that a check compares with a literal.
-const statusLengthLimit = 4096
-
 // pathUse is what a script does with the regular files that have one path at some time.
 type pathUse struct {
 	// isChanged is whether run creates, replaces, writes, renames or removes one of them.
 	isChanged bool
 	fileIDs   map[uint64]bool
-	// statuses holds the short writes of run to them, under any of their names.
-	statuses []string
+	// finalID is the file that has the path at the end, or 0.
+	finalID uint64
+	// writes holds the data that run writes to them, under any of their names. A truncate has no data.
+	writes [][]byte
 }
 
 // collectPathUses returns the use of each path that a regular file has in t, also through the rename of an ancestor.
 func collectPathUses(t *trace.Trace) map[string]*pathUse {
-	uses, fileIDs, statuses := map[string]*pathUse{}, map[string]uint64{}, map[uint64][]string{}
+	uses, fileIDs, writes := map[string]*pathUse{}, map[string]uint64{}, map[uint64][][]byte{}
 	for _, call := range t.Calls {
 		isInRun := call.Begin != trace.None
 		addUse := func(filePath string, fileID uint64) {
@@ -37,10 +37,8 @@ func collectPathUses(t *trace.Trace) map[string]*pathUse {
 			fileIDs[source] = call.FileID
 			addUse(source, call.FileID)
 		case "write", "truncate":
-			if isInRun && len(call.Data) <= statusLengthLimit {
-				statuses[call.FileID] = append(statuses[call.FileID], string(call.Data))
-			} else if isInRun {
-				statuses[call.FileID] = append(statuses[call.FileID], "")
+			if isInRun {
+				writes[call.FileID] = append(writes[call.FileID], call.Data)
 			}
 		case "unlink", "rename":
 			moved := []string{source}
@@ -57,17 +55,18 @@ func collectPathUses(t *trace.Trace) map[string]*pathUse {
 			}
 		}
 	}
-	for _, use := range uses {
+	for filePath, use := range uses {
 		for _, fileID := range slices.Sorted(maps.Keys(use.fileIDs)) {
-			use.statuses = append(use.statuses, statuses[fileID]...)
+			use.writes = append(use.writes, writes[fileID]...)
 		}
-		use.isChanged = use.isChanged || len(use.statuses) > 0
+		use.isChanged, use.finalID = use.isChanged || len(use.writes) > 0, fileIDs[filePath]
 	}
 	return uses
 }
 
 // listUnchangedPaths returns the paths of both traces that the check or restart of current may look for, and that miss a
-// change of the run of earlier: the run of current leaves them alone, or no longer writes a literal of those functions to them.
+// change of the run of earlier: the run of current leaves them alone, ends with other bytes in them, or no longer writes a literal
+// of those functions to them.
 func listUnchangedPaths(earlier, current *trace.Trace) (unchanged []string) {
 	matcher, earlierUses, currentUses := newNameMatcher(current.Workload), collectPathUses(earlier), collectPathUses(current)
 	var newNames []string
@@ -78,14 +77,22 @@ func listUnchangedPaths(earlier, current *trace.Trace) (unchanged []string) {
 	}
 	for filePath, expected := range earlierUses {
 		actual := currentUses[filePath]
-		if actual == nil || !expected.isChanged {
+		if actual == nil || !expected.isChanged || !matcher.canLookFor(filePath, newNames) {
 			continue
 		}
-		lacksStatus := !slices.Equal(expected.statuses, actual.statuses) &&
-			matcher.canDistinguish(strings.Join(expected.statuses, ""), []string{strings.Join(actual.statuses, "")}, strings.Contains)
-		if (!actual.isChanged || lacksStatus) && matcher.canLookFor(filePath, newNames) {
+		if actual.isChanged && slices.EqualFunc(sortWrites(expected.writes), sortWrites(actual.writes), bytes.Equal) {
+			continue // The order of racing ranks can decide the final bytes.
+		}
+		endsDifferently := expected.finalID != 0 && actual.finalID != 0 &&
+			!buildFileContent(earlier, expected.finalID).isEqual(buildFileContent(current, actual.finalID))
+		if !actual.isChanged || endsDifferently ||
+			matcher.canDistinguish(string(bytes.Join(expected.writes, nil)), []string{string(bytes.Join(actual.writes, nil))}, strings.Contains) {
 			unchanged = append(unchanged, filePath)
 		}
 	}
 	return unchanged
+}
+
+func sortWrites(writes [][]byte) [][]byte {
+	return slices.SortedFunc(slices.Values(writes), bytes.Compare)
 }

@@ -9,11 +9,12 @@ import (
 )
 
 // buildNamespaceTrace returns a trace with the calls "NAME PATH [NEW_PATH]", which commas separate, and a check that tests condition.
-// A call with the prefix "setup " belongs to setup. A write has its data in place of NEW_PATH, and the path with which its file was created.
+// A call with the prefix "setup " belongs to setup. A write appends the data in place of NEW_PATH, and has the path with which its
+// file was created.
 func buildNamespaceTrace(calls, condition string) *trace.Trace {
 	source := "def check(io):\n    if " + condition + ":\n        fail('tmp')\n"
 	built := &trace.Trace{Workload: trace.Workload{Main: "job.star", Files: map[string][]byte{"job.star": []byte(source)}}}
-	fileIDs := map[string]uint64{}
+	fileIDs, sizes := map[string]uint64{}, map[uint64]int64{}
 	for call := range strings.SplitSeq(calls, ",") {
 		call, isInSetup := strings.CutPrefix(strings.TrimSpace(call), "setup ")
 		fields := append(strings.Fields(call), "")
@@ -22,7 +23,8 @@ func buildNamespaceTrace(calls, condition string) *trace.Trace {
 		}
 		added := trace.Call{Name: fields[0], Path: fields[1], NewPath: fields[2], FileID: fileIDs[fields[1]]}
 		if added.Name == "write" {
-			added.NewPath, added.Data = "", []byte(fields[2])
+			added.NewPath, added.Data, added.Offset = "", []byte(fields[2]), sizes[added.FileID]
+			sizes[added.FileID] += int64(len(added.Data))
 		}
 		if isInSetup {
 			added.Begin = trace.None
@@ -34,6 +36,8 @@ func buildNamespaceTrace(calls, condition string) *trace.Trace {
 
 func TestUnusedPathsAreThoseThatTheCheckCanLookFor(t *testing.T) {
 	const publication = "mkdir /tmp, create /tmp/done, rename /tmp /out"
+	const hasStep, firstStep = `int(io.read_file("/step"))`, "create /a, write /a 0, rename /a /step, create /b, write /b 1, "
+	padding := strings.Repeat("x", 5000)
 	const isDone, writesDone = `io.read_file("/status") == b"done"`, "create /new, write /new done, rename /new "
 	for _, test := range []struct{ condition, earlier, current, expected string }{
 		{`io.exists("/done")`, "create /done", "create /done.marker", "/done"},
@@ -67,6 +71,11 @@ func TestUnusedPathsAreThoseThatTheCheckCanLookFor(t *testing.T) {
 		{isDone, "create /status, write /status done", "create /status, write /status ended", "/status"},
 		{isDone, "create /status, write /status done", "create /status, write /status do, write /status ne", ""},
 		{isDone, "setup create /status, write /status done", "setup create /status, " + writesDone + "/status", ""},
+		{hasStep, firstStep + "rename /b /step", firstStep + "rename /b /latest", "/step"},
+		{hasStep, "create /step, write /step 1", "create /step, write /step 0", "/step"},
+		{hasStep, "create /step, write /step 1, write /step 2", "create /step, write /step 2, write /step 1", ""},
+		{hasStep, firstStep + "rename /b /step", "create /step, write /step 1", ""},
+		{isDone, "create /status, write /status done, write /status " + padding, "create /status, write /status done" + padding, ""},
 		{`not io.exists("/dirty")`, "setup create /dirty, unlink /dirty", "setup create /dirty, create /clean", "/dirty"},
 		{`io.exists("/out/done")`, "mkdir /out, create /out/done", "setup mkdir /out, create /out/done", ""},
 	} {
