@@ -131,11 +131,23 @@ func (s *search) searchRankGroups(scenario *task.Scenario, groups [][]int) {
 	}
 }
 
+// largeExecutionSize is the number of events and written pages from which auditRestart tries no further first crashes.
+const largeExecutionSize = 10_000
+
+// isLargeExecution does not depend on the job's division, because the audited crashes add assumptions to its findings.
+func isLargeExecution(t *trace.Trace) bool {
+	size := len(t.Events)
+	for index := range t.Events {
+		size += len(t.Events[index].Data) / trace.PageSize
+	}
+	return size >= largeExecutionSize
+}
+
 // auditRestart explores the second crashes on real servers after a few first ones. Of a small
 // execution, it selects those after which restart makes new calls.
 func (s *search) auditRestart(scenario *scenarioView) {
 	eighths, isMade, auditedCount := []int{8, 4, 6, 2, 7, 5, 3, 1}, map[trace.Site]bool{}, 0
-	isLarge := s.graph.Trace.Execution.IsDeferred()
+	isLarge := isLargeExecution(s.graph.Trace)
 	if isLarge {
 		eighths = eighths[:auditedCrashLimit]
 	}
