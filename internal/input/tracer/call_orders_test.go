@@ -11,21 +11,31 @@ import (
 )
 
 // haveSharedOrder compares two logs with the steps "TASK CALL [OPERAND [OFFSET]]", which commas separate.
-// A store has no step. A write has one byte for each of the name of its file.
+// A store has no step. A write has one byte for each of the name of its file. The call "overtaken" adds its operand
+// to the kinds that the reruns have overtaken.
 func haveSharedOrder(first, second string) bool {
 	listHashes := func(steps string) []string {
 		log, ops := &capture.Log{}, map[string]trace.Op{"start": capture.StartOp, "write": trace.Write, "fsync": trace.Fsync, "mark": trace.Mark}
+		recorded, fileKeys := &recording{}, map[string]capture.FileKey{}
 		for step := range strings.SplitSeq(steps, ",") {
 			fields := append(strings.Fields(step), "", "")
+			if fields[1] == "overtaken" {
+				recorded.overtakenKinds = append(recorded.overtakenKinds, fields[2])
+				continue
+			}
+			if _, hasKey := fileKeys[fields[2]]; !hasKey {
+				fileKeys[fields[2]] = capture.FileKey{Inode: uint64(len(fileKeys) + 1)}
+			}
 			offset, _ := strconv.ParseInt(fields[3], 10, 64)
 			event := trace.Event{Op: ops[fields[1]], Offset: offset, Data: []byte(fields[2])}
-			if log.Records = append(log.Records, capture.Record{Task: fields[0], Event: event}); fields[1] == "store" {
+			if log.Records = append(log.Records, capture.Record{Task: fields[0], Event: event, File: fileKeys[fields[2]]}); fields[1] == "store" {
 				log.Records[len(log.Records)-1].Event.Op = trace.Write
 			} else {
 				log.Steps = append(log.Steps, capture.Step{Task: fields[0], Op: event.Op, Path: "/data/" + fields[2], HasSucceeded: true})
 			}
 		}
-		return strings.Fields(hashCallOrders(log, []string{"/data"}))
+		recorded.callOrders = hashCallOrders(log, []string{"/data"})
+		return strings.Fields(recorded.formatCallOrders())
 	}
 	secondHashes := listHashes(second)
 	return slices.ContainsFunc(listHashes(first), func(hash string) bool { return slices.Contains(secondHashes, hash) })
@@ -42,6 +52,10 @@ func TestCallOrdersDependOnlyOnTheProgram(t *testing.T) {
 			"0.1 write a1, 0.1 write log, 0.2 write a2, 0.1 write a3, 0.2 write log, 0.1 write log",
 			"0.2 write a1, 0.1 write a2, 0.2 write log, 0.2 write a3, 0.2 write log, 0.1 write log",
 		},
+		"appends to two files": {
+			"0.1 write a 5, 0.1 write b 0, 0.2 write a 6, 0.2 write b 1, 0.2 fsync a", "0.2 write a 5, 0.2 write b 0, 0.2 fsync a, 0.1 write a 6, 0.1 write b 1",
+		},
+		"reruns":    {"0 write a, 0 overtaken write, 0 overtaken mark", "0 write a, 0 overtaken mark, 0 overtaken write, 0 overtaken mark"},
 		"migration": {"0.1 write a, 0.2 fsync a", "0.2 write a, 0.1 fsync a"},
 	} {
 		if !haveSharedOrder(logs[0], logs[1]) {
@@ -49,13 +63,15 @@ func TestCallOrdersDependOnlyOnTheProgram(t *testing.T) {
 		}
 	}
 	for name, logs := range map[string][2]string{
-		"thread":         {"0.1 write a, 0.1 fsync a", "0.1 fsync a, 0.1 write a"},
-		"commands":       {"0.1 write a, 0.2 fsync a", "0.1 fsync a, 0.2 write a"},
-		"swapped writes": {"0 write a 0, 0 fsync a, 0 write a 8", "0 write a 8, 0 fsync a, 0 write a 0"},
-		"offset":         {"0 write a 0", "0 write a 8"},
-		"store":          {"0 store a, 0 fsync a", "0 fsync a, 0 store a"},
-		"last write":     {"0 write a, 0 write a, 0 fsync a", "0 write a, 0 fsync a, 0 write a"},
-		"mark":           {"0 mark begun, 0.1 fsync a, 0 mark saved, 0 mark ended", "0 mark begun, 0 mark saved, 0.1 fsync a, 0 mark ended"},
+		"thread":                  {"0.1 write a, 0.1 fsync a", "0.1 fsync a, 0.1 write a"},
+		"commands":                {"0.1 write a, 0.2 fsync a", "0.1 fsync a, 0.2 write a"},
+		"swapped writes":          {"0 write a 0, 0 fsync a, 0 write a 8", "0 write a 8, 0 fsync a, 0 write a 0"},
+		"offset":                  {"0 write a 0", "0 write a 8"},
+		"removed wait":            {"0 write a, 0 overtaken write", "0 write a, 0 overtaken write, 0 overtaken mark"},
+		"offset in a second file": {"0 write a 0, 0 write b 1, 0 write b 2", "0 write a 0, 0 write b 7, 0 write b 8"},
+		"store":                   {"0 store a, 0 fsync a", "0 fsync a, 0 store a"},
+		"last write":              {"0 write a, 0 write a, 0 fsync a", "0 write a, 0 fsync a, 0 write a"},
+		"mark":                    {"0 mark begun, 0.1 fsync a, 0 mark saved, 0 mark ended", "0 mark begun, 0 mark saved, 0.1 fsync a, 0 mark ended"},
 	} {
 		if haveSharedOrder(logs[0], logs[1]) {
 			t.Errorf("%s: a moved call leaves an order unchanged", name)
