@@ -122,6 +122,19 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 	for _, crash := range crashes {
 		s.compareWithLaterCrash(crash, compared)
 	}
+	s.addSkippedRepairs(changes, compared)
+}
+
+// addSkippedRepairs adds the assumptions for the files that fail the check because restart omits a change of them, which it
+// makes after a passing crash. changes are those after the failing crashes.
+func (s *search) addSkippedRepairs(changes *secondcrash.Evaluation, findings []report.Finding) {
+	repairs, err := secondcrash.EvaluateChanges(s.graph.Trace, s.table, s.program, s.passing, s.runBudget)
+	if s.err = cmp.Or(s.err, err); s.err != nil {
+		return
+	}
+	for _, skipped := range changes.ListSkippedChanges(s.graph.Trace, repairs) {
+		s.compareWithLaterCrash(skipped.Crash, findings, skipped.Paths...)
+	}
 }
 
 // addRestartChanges adds an assumption for each path that restart changes after a failing first crash, to the one of findings
@@ -155,9 +168,9 @@ func matchFailure(failures []task.Failure, findings []report.Finding) (_ report.
 }
 
 // compareWithLaterCrash calls compareCrashFiles with the result of findLaterPassingCrash, if there is one.
-func (s *search) compareWithLaterCrash(crash persistence.Set, findings []report.Finding) {
+func (s *search) compareWithLaterCrash(crash persistence.Set, findings []report.Finding, unrepaired ...string) {
 	if reference := s.findLaterPassingCrash(crash); reference != nil && s.err == nil {
-		s.compareCrashFiles(crash, []report.Crash{s.graph.EncodeCrash(reference)}, findings)
+		s.compareCrashFiles(crash, []report.Crash{s.graph.EncodeCrash(reference)}, findings, unrepaired...)
 	}
 }
 
@@ -226,7 +239,8 @@ func (s *search) findLaterPassingCrash(crash persistence.Set) persistence.Set {
 }
 
 // compareCrashFiles adds the assumptions for the damage of restart after crash to the one of findings with the same assertion.
-func (s *search) compareCrashFiles(crash persistence.Set, references []report.Crash, findings []report.Finding) {
+// The paths in unrepaired count as changed by restart.
+func (s *search) compareCrashFiles(crash persistence.Set, references []report.Crash, findings []report.Finding, unrepaired ...string) {
 	result, err := replayWitness(s.graph, s.builder, protocol.ReplayRequest{Set: crash, References: references}, s.program, nil)
 	s.err = cmp.Or(s.err, err)
 	// Any other failure names its file and does not stop the check.
@@ -246,6 +260,7 @@ func (s *search) compareCrashFiles(crash persistence.Set, references []report.Cr
 	}
 	getCut := func(state persistence.Set) func(int32) bool { return newCutPredicate(s.graph, state) }
 	changed, directories := selectRestartChanges(s.builder, crash, reference, s.program, getCut, result.DamagedFiles)
+	changed = append(changed, slices.DeleteFunc(slices.Clone(unrepaired), func(file string) bool { return !slices.Contains(result.DamagedFiles, file) })...)
 	assumptions := finding.AddRestartDamage(s.graph.Trace, found, slices.Concat(result.DamagedFiles, directories), slices.Concat(changed, directories))
 	if len(assumptions) > len(found.Assumptions) {
 		s.result.Damage = append(s.result.Damage, report.Finding{ID: found.ID, Assumptions: assumptions})

@@ -1,0 +1,18 @@
+def setup(io):
+    io.write(io.create("/model"), 0, "model")
+    io.write(io.create("/log"), 0, "11")
+def run(io, rank):
+    io.write(io.create("/log.tmp"), 0, "22")
+    io.rename("/log.tmp", "/log")
+    io.rename("/model", "/model.old")
+    io.fsync_dir("/")
+    io.rename("/model.old", "/model")
+def restart(io):
+    if EARLY and io.read_file("/log") not in (b"11", b"22"):
+        return
+    if not io.exists("/model"):
+        io.rename("/model.old", "/model")
+def check(io):
+    json.decode(str(io.read_file("/log")))
+    if not io.exists("/model"):
+        fail("no model")
