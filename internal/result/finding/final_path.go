@@ -33,6 +33,7 @@ func (s side) listNameChanges(t *trace.Trace) (changes []nameChange, start int) 
 	}
 	// A call on a handle has the path with which the file was opened, even after a rename.
 	usesHandle, isEarlier := slices.Contains([]string{"write", "truncate", "fsync", "close"}, s.call.Name), true
+	hasOpening := false
 	for index := range t.Calls {
 		call := &t.Calls[index]
 		switch {
@@ -42,8 +43,8 @@ func (s side) listNameChanges(t *trace.Trace) (changes []nameChange, start int) 
 			changes = append(changes, nameChange{target: call.Path})
 		}
 		isOpening := (call.Name == "create" || call.Name == "open") && call.FileID == s.call.FileID && call.Path == s.call.Path
-		if isEarlier && (isOpening || !usesHandle) {
-			start = len(changes)
+		if isEarlier && (isOpening || !usesHandle || !hasOpening) {
+			start, hasOpening = len(changes), hasOpening || isOpening
 		}
 		isEarlier = isEarlier && call != s.call
 	}
