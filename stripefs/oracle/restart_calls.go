@@ -35,11 +35,12 @@ func (h *history) buildRestartCallScenarios(loaded *workload.Script) []task.Scen
 // recordScriptCalls is recordUse for the script's restart.
 func (c *checkedClient) recordScriptCalls(loaded *workload.Script, prepare func() error) (*trace.Trace, error) {
 	return c.recordUse(1, prepare, func(session *stripefs.Session) error {
-		observeRead, observeRefusal := func(workload.RestartRead) {}, func(string) {}
+		observeRead, observeRefusal, observeInvalidLayout := func(workload.RestartRead) {}, func(string) {}, func(bool) {}
 		if c.model != nil {
-			observeRead, observeRefusal = c.model.compareRead, c.model.noteRefusal
+			observeRead, observeRefusal, observeInvalidLayout = c.model.compareRead, c.model.noteRefusal, c.model.noteInvalidLayout
 		}
-		err := workload.RunRestartWithReads(loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments(), session, observeRead, observeRefusal)
+		err := workload.RunRestartWithReads(
+			loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments(), session, observeRead, observeRefusal, observeInvalidLayout)
 		if c.model != nil && c.model.wrongRead != nil {
 			return c.model.wrongRead
 		}

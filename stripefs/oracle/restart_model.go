@@ -31,6 +31,8 @@ type sequentialModel struct {
 	hasDeviated bool
 	// mayUseClosedHandle means that the file of the refused call has both open and closed handles, which its record does not tell apart.
 	mayUseClosedHandle bool
+	// refusedCallName is that of the last call, if its refusal has set hasDeviated. A record has no read length and no invalid layout.
+	refusedCallName string
 	// wrongRead is the failure for the first read with another result.
 	wrongRead error
 }
@@ -68,7 +70,7 @@ func newSequentialModel(s *snapshot, sizes map[string]int64) *sequentialModel {
 
 // findObject returns nil if nothing has the path name.
 func (m *sequentialModel) findObject(name string) *modelObject {
-	if !path.IsAbs(name) {
+	if !path.IsAbs(name) || len(name) > workload.MaximumPathLength {
 		return nil
 	}
 	found := m.root
@@ -101,7 +103,8 @@ func (m *sequentialModel) setName(name string, named *modelObject) {
 
 // acceptsName reports whether an object can get the path name.
 func (m *sequentialModel) acceptsName(name string) bool {
-	return name != "/" && m.findObject(path.Dir(name)).isDirectory() && len(path.Base(name)) <= maximumNameLength
+	isWellFormed := len(name) <= workload.MaximumPathLength && len(path.Base(name)) <= maximumNameLength && !strings.Contains(name, "\x00")
+	return isWellFormed && name != "/" && m.findObject(path.Dir(name)).isDirectory()
 }
 
 // predictSuccess reports whether call is valid. isKnown is false for the calls of a library, whose children are predicted instead,
@@ -133,9 +136,13 @@ func (m *sequentialModel) predictSuccess(call *record.Call) (isValid, isKnown bo
 
 // addCall follows the end of call.
 func (m *sequentialModel) addCall(call *record.Call, isSuccessful bool) {
+	m.refusedCallName = ""
 	if isValid, isKnown := m.predictSuccess(call); isKnown && isValid != isSuccessful && !m.hasDeviated {
 		file := m.objects[call.FileID]
 		m.hasDeviated, m.mayUseClosedHandle = true, isValid && file != nil && file.hasClosedHandle
+		if isValid {
+			m.refusedCallName, m.lastRead = call.Name, file
+		}
 	}
 	if m.hasDeviated || !isSuccessful {
 		return
@@ -183,8 +190,20 @@ func (m *sequentialModel) noteRefusal(text string) {
 	m.mayUseClosedHandle = false
 }
 
+// noteInvalidLayout follows each create of the script's restart that the build must refuse for its layout.
+func (m *sequentialModel) noteInvalidLayout(isSuccessful bool) {
+	m.hasDeviated = isSuccessful || m.hasDeviated && m.refusedCallName != "create"
+	m.refusedCallName = ""
+}
+
 // compareRead follows each read of the script's restart.
 func (m *sequentialModel) compareRead(read workload.RestartRead) {
+	if m.refusedCallName == "read" && read.Name == "read" {
+		if expected, _ := predictRead(read, m.lastRead); expected == nil { // Its length is invalid.
+			m.hasDeviated = false
+		}
+	}
+	m.refusedCallName = ""
 	m.compareReadIn(workload.RestartName, read)
 }
 
@@ -201,7 +220,7 @@ func (m *sequentialModel) compareReadIn(functionName string, read workload.Resta
 	expected, method := predictRead(read, named)
 	switch {
 	case read.Err != nil:
-		m.hasDeviated = expected != nil && (read.Name != "exists" || m.acceptsName(path.Clean(read.Path)))
+		m.hasDeviated = expected != nil && (read.Name != "exists" || m.acceptsName(workload.CleanPath(read.Path)))
 	case expected == nil:
 		m.hasDeviated = true
 	case !isSameResult(read.Result, expected, named):
@@ -221,7 +240,7 @@ func predictRead(read workload.RestartRead, named *modelObject) (expected starla
 			names = append(names, starlark.String(name))
 		}
 		return starlark.NewList(names), (*stripefs.Client).ListPath
-	case read.Name == "list_dir" || !named.isFile() || read.Offset < 0:
+	case read.Name == "list_dir" || !named.isFile() || read.Offset < 0 || read.Name == "read" && read.Length < 0:
 		return nil, nil
 	case read.Name == "size":
 		return starlark.MakeInt(named.content.size), (*stripefs.Client).GetSize

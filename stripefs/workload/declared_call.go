@@ -24,6 +24,17 @@ type caller struct {
 	thread  *starlark.Thread
 }
 
+// MaximumPathLength is that of a path argument before it is cleaned.
+const MaximumPathLength = 4095
+
+// CleanPath is path.Clean, but does not make a name above MaximumPathLength valid.
+func CleanPath(name string) string {
+	if len(name) > MaximumPathLength {
+		return name
+	}
+	return path.Clean(name)
+}
+
 // traceCall records call as details, which call may complete.
 func (c caller) traceCall(details record.Call, call func(*record.Call) error) (err error) {
 	c.beginCheckedCall(&details)
@@ -57,7 +68,7 @@ func (c caller) callOnFile(h handle, details record.Call, call func() error) err
 
 // openFile is traceCall for create and open.
 func (c caller) openFile(name, filePath string, open func() (*stripefs.File, error)) (handle, error) {
-	opened := handle{path: path.Clean(filePath)}
+	opened := handle{path: CleanPath(filePath)}
 	err := c.traceCall(record.Call{Name: name, Path: opened.path}, func(details *record.Call) (err error) {
 		if opened.file, err = open(); err == nil {
 			opened.id = uint64(opened.file.GetID())
@@ -71,8 +82,8 @@ func (c caller) openFile(name, filePath string, open func() (*stripefs.File, err
 // callOnPath is traceCall for the other calls on paths. If the build reports no IDs, it looks up those of a call that changes no
 // name, and returns an error for any other.
 func (c caller) callOnPath(details record.Call, call func() error) error {
-	if details.Path = path.Clean(details.Path); details.Name == "rename" {
-		details.NewPath = path.Clean(details.NewPath)
+	if details.Path = CleanPath(details.Path); details.Name == "rename" {
+		details.NewPath = CleanPath(details.NewPath)
 	}
 	return c.traceCall(details, func(details *record.Call) error {
 		if err := call(); err != nil || details.FileID != 0 {

@@ -18,8 +18,10 @@ type RestartRead struct {
 }
 
 // RunRestartWithReads is RunRestart without a view, and passes each read to observe, and each text that io.attempt returns to observeRefusal.
+// It calls observeInvalidLayout after each create with such a layout.
 func RunRestartWithReads(
-	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, observe func(RestartRead), observeRefusal func(string),
+	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session,
+	observe func(RestartRead), observeRefusal func(string), observeInvalidLayout func(isSuccessful bool),
 ) error {
 	readHandle := func(c caller, arguments script.Arguments) (starlark.Value, error) {
 		read := RestartRead{Name: "read"}
@@ -30,7 +32,14 @@ func RunRestartWithReads(
 		observe(read)
 		return read.Result, read.Err
 	}
-	replacements := script.NewMethods(map[string]sessionFunction{"read": readHandle}, func(thread *starlark.Thread) caller {
+	create := func(c caller, arguments script.Arguments) (starlark.Value, error) {
+		result, err := callCreate(c, arguments)
+		if _, layout, unpackErr := unpackCreate(arguments.Unpack); unpackErr == nil && layout.Validate() != nil {
+			observeInvalidLayout(err == nil)
+		}
+		return result, err
+	}
+	replacements := script.NewMethods(map[string]sessionFunction{"read": readHandle, "create": create}, func(thread *starlark.Thread) caller {
 		session.SetNextSite(getCallSite(thread))
 		return caller{session: session}
 	})

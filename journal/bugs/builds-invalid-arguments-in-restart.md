@@ -1,0 +1,10 @@
+# An invalid argument in `io.attempt` of `restart` had no verdict
+
+- **Found by:** the independent test of changed builds at 9d230abf (`refused-argument-in-restart-is-unknown`).
+- **Symptom:** `UNKNOWN` on the unchanged build for a negative read length, or a NUL in a name.
+- **Cause:** the sequential model took these calls for valid, and so their refusal for a deviation of the build.
+- **Fix:** the model now has the client's refusals of a NUL, a path that is too long before it is cleaned, a negative or too large read, and an invalid layout. The record
+  of a call lacks the last two, so the interpreter reports them after the call. They excuse only the refusal of that call, and a build that accepts them deviates.
+  The model has no limit for one write, which needs over 1 GiB for one storage server.
+- **Cost:** none. An invalid layout and a read above 1 GiB are still `UNKNOWN`, because the search of second crashes has no model of them.
+- **Test:** `TestInvalidArgumentsInRestartHaveAVerdict`; `TestInvalidLayoutInRestartHasAVerdict` is expected to fail.
