@@ -4,7 +4,7 @@
 - **Symptom:** `PASSED` for a `stripefs serve` or a `stripefs recover` that emptied each moved file.
 - **Cause:** only `StartProcess` counts syncs and records moves, and only the command ran `CheckDiskAges` and `AcceptDisks`.
 - **Fix:** the command is now `RecoverCluster`. The scenario `processes` makes each kind of call on servers from `StartProcess`, and compares all files after the calls, after
-  that recovery and after a clean stop. It does not make the workload's calls, and has no power loss: those servers are not deterministic, and their further syncs would
-  hide missing ones.
+  that recovery and after a clean stop. It does not make the workload's calls, and has only [one power loss](builds-process-power-loss.md): those servers are not
+  deterministic, and their further syncs would hide missing ones.
 - **Cost:** a few hundredths of a second, which the jobs of a build share.
 - **Test:** `TestCodeThatTheOracleReliesOnIsJudged`.

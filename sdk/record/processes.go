@@ -7,6 +7,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // Endpoint is one running server.
@@ -27,6 +28,12 @@ type ClusterStarter = recorder.ClusterStarter
 
 // NewEmptyDisks returns an empty in-memory disk for each server.
 func NewEmptyDisks(servers []Server) ([]disk.Disk, error) { return recorder.NewEmptyDisks(servers) }
+
+// BuildSyncedDisks returns in-memory disks after a power loss that follows events, which TraceDisks has returned for empty disks.
+// They have only the changes that the models of servers guarantee.
+func BuildSyncedDisks(servers []Server, events []trace.Event) ([]disk.Disk, error) {
+	return recorder.BuildSyncedDisks(servers, events)
+}
 
 // StartInProcess starts each server in this process on an empty in-memory disk. It records the same
 // trace as StartProcesses in a fraction of the time.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
@@ -16,7 +17,7 @@ import (
 )
 
 // StartProcess and RecoverCluster have code for copies of disks, which no recording runs. The scenario "processes" makes each kind of
-// call on them, between kills and clean stops, and compares all names and data with a sequentialModel.
+// call on them, between a power loss, kills and clean stops, and compares all names and data with a sequentialModel.
 
 // processCluster is a set of untraced servers from stripefs.StartProcess, with one client.
 type processCluster struct {
@@ -25,13 +26,18 @@ type processCluster struct {
 	stopFunctions []func() error
 }
 
-func (h *history) checkProcesses(task.Restart) (*trace.Trace, error) {
+func (h *history) newProcessCluster() (*processCluster, error) {
 	disks, err := h.newMemoryDisks("")
+	c := &processCluster{checkedClient: &checkedClient{restartedCluster: &restartedCluster{history: h, snapshot: newSnapshot(), limitsWaits: true}}, disks: disks}
+	c.Disks, c.model = disks, newSequentialModel(&c.snapshot, nil)
+	return c, err
+}
+
+func (h *history) checkProcesses(task.Restart) (*trace.Trace, error) {
+	c, err := h.newProcessCluster()
 	if err != nil {
 		return nil, err
 	}
-	c := &processCluster{checkedClient: &checkedClient{restartedCluster: &restartedCluster{history: h, snapshot: newSnapshot(), limitsWaits: true}}, disks: disks}
-	c.Disks, c.model = disks, newSequentialModel(&c.snapshot, nil)
 	c.startProcesses()
 	for _, directory := range probeDirectories {
 		c.makeDirectory(directory)
@@ -43,7 +49,7 @@ func (h *history) checkProcesses(task.Restart) (*trace.Trace, error) {
 		c.syncAll()
 		c.compareTree("/", stripefs.StartProcess)
 		if isKill {
-			c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(disks, false) })
+			c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(c.disks, false) })
 		}
 		for index := 0; !isKill && index < len(c.stopFunctions); index++ {
 			c.runCall("/", stripefs.StartProcess, c.stopFunctions[index])
@@ -54,7 +60,57 @@ func (h *history) checkProcesses(task.Restart) (*trace.Trace, error) {
 			c.compareTree("/", stripefs.StartProcess)
 		}
 	}
-	return new(trace.Trace), c.err
+	if c.err != nil {
+		return new(trace.Trace), c.err
+	}
+	return new(trace.Trace), h.checkProcessPowerLoss()
+}
+
+// checkProcessPowerLoss follows the kills, which have shown that RecoverCluster loses nothing. So a loss names StartProcess.
+func (h *history) checkProcessPowerLoss() error {
+	c, err := h.newProcessCluster()
+	if err != nil {
+		return err
+	}
+	events, err := record.TraceDisks(c.disks, c.makeSyncedChanges)
+	if err == nil {
+		c.disks, err = record.BuildSyncedDisks(h.trace.Servers, events)
+	}
+	if err != nil {
+		return err
+	}
+	c.Disks = c.disks
+	c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(c.disks, false) })
+	c.startProcesses()
+	c.compareTree("/", stripefs.StartProcess)
+	return c.err
+}
+
+// makeSyncedChanges starts the servers on empty disks, and syncs each changed file and directory but no server.
+// It removes no file, because the collection of orphans is a part of Recover, which other scenarios judge.
+func (c *processCluster) makeSyncedChanges(disks []disk.Disk) error {
+	c.Disks, c.disks = disks, disks
+	c.startProcesses()
+	for _, directory := range probeDirectories {
+		c.makeDirectory(directory)
+	}
+	c.syncDirectory("/")
+	for index, directory := range probeDirectories {
+		otherDirectory := probeDirectories[1-index]
+		for _, name := range []string{"/kept", "/created"} {
+			file := c.createFile(directory + name)
+			c.writeFile(file, 100, 3*pageSize)
+			c.truncateFile(file, 2*pageSize+50)
+			c.syncFile(file)
+			c.writeFile(file, 200, 100) // Its sync has no new chunk or size.
+			c.syncFile(file)
+		}
+		c.renamePath(directory+"/created", otherDirectory+"/moved")
+		c.syncDirectory(otherDirectory)
+		c.makeDirectory(directory + "/empty")
+		c.syncDirectory(directory)
+	}
+	return c.err
 }
 
 // startProcesses replaces the servers and the client. Each server starts at its first request.

@@ -17,8 +17,9 @@ var faultBugs = []mutants.Mutant{
 	},
 	{
 		Name: "boot-record-unsynced", Description: "the boot verifier is not synced, so it repeats after a power loss",
-		Edits: []overlay.Edit{{
-			File: "stripefs/boot.go", Function: "storeRecord", Old: "if err := s.disk.Fsync(formatPath); err != nil { s.failedSyncCount++ return err }",
+		Edits: []overlay.Edit{{ // The servers of StartProcess keep their sync, or the scenario "processes" would fail before any fault.
+			File: "stripefs/boot.go", Function: "storeRecord", Old: "if err := s.disk.Fsync(formatPath);",
+			New: "if !s.countsSyncs { } else if err := s.disk.Fsync(formatPath);",
 		}},
 		Workload: "faults-append-and-sync",
 		Expected: mutants.FilesystemFinding, Title: ".* if a (storage|metadata) server restarts",
@@ -33,7 +34,10 @@ var faultBugs = []mutants.Mutant{
 	},
 	{
 		Name: "client-id-repeats", Description: "a client that connects after a restart gets the ID and the cached responses of an earlier one",
-		Edits:    []overlay.Edit{{File: restartableFile, Old: `s.record.Boot, ".", s.clientCount)`, New: "s.clientCount)"}},
+		Edits: []overlay.Edit{{ // The servers of StartProcess keep their IDs, or the scenario "processes" would fail before any fault.
+			File: restartableFile, Old: `s.record.Boot, ".", s.clientCount)`,
+			New: `s.record.Boot, ".", s.clientCount); if !s.countsSyncs { reply.ClientID = fmt.Sprint(s.index, ".", s.clientCount) }`,
+		}},
 		Expected: mutants.FilesystemFinding, Title: ".* if a metadata server restarts",
 	},
 	{
