@@ -38,9 +38,8 @@ var buddyMirroring = Design{
 		Workload: "overwrite.star", Expected: mutants.FilesystemFinding, Title: "data unreadable without a server.*",
 	}, {
 		Name: "mirror-unsynced", Description: "fsync omits the mirror, which recovery repairs as long as the primary exists",
-		Edits:    []overlay.Edit{{File: buddyFile, Old: "opSyncChunk, opSyncRange,", New: ""}},
+		Edits:    []overlay.Edit{{File: buddyFile, Old: "opSyncChunk,", New: ""}},
 		Workload: "overwrite.star", Expected: mutants.FilesystemFinding,
-		Flags: []string{"--faults", "server-restart"}, ExtraFindingCount: 1, // The scenario for SyncRange shows it too.
-		Title: "durable data lost if (a server is lost in the crash|write in writeChunk is lost after fsync returned)",
+		Flags: []string{"--faults", "server-restart"}, Title: "durable data lost if a server is lost in the crash",
 	}},
 }

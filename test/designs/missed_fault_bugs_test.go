@@ -82,3 +82,21 @@ func TestHoleAfterAShortReadIsAFileSystemFinding(t *testing.T) {
 		requireExpectedFinding(t, bug, runCheck(t, bug, arguments...)[0].Findings)
 	}
 }
+
+// An empty read at a positive offset shows the contract no size, so only the script's check finds this bug.
+func TestHoleAfterAnEmptyReadFailsTheCheck(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	source := testutil.RequireValue(os.ReadFile("../../internal/input/suite/killed_ranks/hole-after-a-write.star"))(t)
+	scriptPath := filepath.Join(t.TempDir(), "hole.star")
+	if err := os.WriteFile(scriptPath, []byte(strings.Replace(string(source), `io.size("/file")`, `len(io.read(file, 1, 1))`, 1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	arguments := []string{"-j", "2", "--skip-fix-tests", "--faults", "rank-kill", scriptPath}
+	if result := runCheck(t, mutants.Mutant{}, arguments...)[0]; len(result.Findings) > 0 || !result.IsFullyEvaluated() {
+		t.Fatalf("the unchanged build is %s with the findings %+v, expected a pass", result.GetVerdict(), result.Findings)
+	}
+	bug := laterFaultBugs[slices.IndexFunc(laterFaultBugs, func(bug mutants.Mutant) bool { return bug.Name == "expired-write-not-discarded" })]
+	bug.Expected, bug.Title = "application", "check failed if a rank is killed"
+	requireExpectedFinding(t, bug, runCheck(t, bug, arguments...)[0].Findings)
+}

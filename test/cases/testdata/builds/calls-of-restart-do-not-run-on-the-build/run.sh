@@ -45,7 +45,7 @@ grep -q 'the status is damaged' report.txt && [ "$verdict" = FAILED ] || fail_se
 run_check broken short_status.star
 short_verdict=$verdict
 run_check broken status.star --require-complete
-if [ "$verdict" = PASSED ] || [ "$short_verdict" != FAILED ]; then
+if [ "$verdict" != FAILED ] || [ "$short_verdict" != FAILED ]; then
 	echo "BUG: 20 steps are $verdict and 10 steps are $short_verdict, although the check fails after one crash and restart"
 	exit 1
 fi
