@@ -17,8 +17,8 @@ import (
 
 // The search of schedules trusts that a request changes the response to a read only if their footprints conflict. The audit tests
 // that on the servers: it collects the reads of one execution, and in a repetition sends each of them again after every request to
-// its server. If a response changes without a conflict, all requests with those two kinds of footprints conflict from then on. That
-// only adds schedules, so a response that changes for a harmless reason costs time and no verdict.
+// its server. If its result (Job.ExtractResult) changes without a conflict, all requests with those two kinds of footprints conflict
+// from then on. That only adds schedules, so it causes no false finding, but the search can exceed its limits.
 
 const (
 	// The audit covers the first auditedStepLimit steps, and the first auditedReadLimit distinct reads.
@@ -57,10 +57,13 @@ type auditedRead struct {
 	hasResponse  bool
 	// laterFootprints are those of the requests since then.
 	laterFootprints []instrument.Footprint
+	// hasLaterConflict is whether one of them conflicts with footprint. It would excuse the next request too, unless a repetition precedes that.
+	hasLaterConflict bool
 }
 
 type footprintAudit struct {
 	describeRequest func(wire.Request, []byte) instrument.Footprint
+	extractResult   func(wire.Request, []byte) []byte
 	reads           []*auditedRead
 	// isAbsent holds the objects that do not exist yet, or no longer. The responses about them reach no client.
 	isAbsent map[uint64]bool
@@ -75,7 +78,9 @@ func (c *ClassRecorder) auditFootprints(ctx context.Context) {
 	if c.job.RankCount < 2 {
 		return
 	}
-	audit := &footprintAudit{describeRequest: c.job.DescribeRequest, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{}}
+	audit := &footprintAudit{
+		describeRequest: c.job.DescribeRequest, extractResult: c.job.ExtractResult, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{},
+	}
 	if c.observeRequests(ctx, audit.collectRead); len(audit.reads) > 0 {
 		audit.lockCount = 0
 		c.observeRequests(ctx, audit.repeatReads)
@@ -129,15 +134,14 @@ func (a *footprintAudit) repeatReads(rank *tracedRank, request wire.Request, foo
 		return
 	}
 	delete(a.isAbsent, footprint.CreatedID)
-	for _, access := range footprint.Accesses {
-		if access.Mode == instrument.WriteAccess && !access.IsContent && access.Name == "" { // It may have removed the object.
-			a.isAbsent[access.ObjectID] = true
-		}
+	for _, id := range footprint.RemovedIDs {
+		a.isAbsent[id] = true
 	}
 	isChange := hasChange(footprint) || !rank.isInReadingCall()
 	for _, read := range a.reads {
 		if isChange && read.hasResponse {
 			read.laterFootprints = append(read.laterFootprints, footprint)
+			read.hasLaterConflict = read.hasLaterConflict || conflictsWithRead(footprint, read.footprint)
 		}
 	}
 	a.usedServers[request.Server] = a.usedServers[request.Server] || isChange
@@ -148,7 +152,7 @@ func (a *footprintAudit) repeatReads(rank *tracedRank, request wire.Request, foo
 		isAbsent := slices.ContainsFunc(read.footprint.Accesses, func(access instrument.Access) bool { return a.isAbsent[access.ObjectID] })
 		if isAbsent {
 			read.hasResponse, read.laterFootprints = false, nil
-		} else if (a.usedServers[read.request.Server] || !read.hasResponse) && a.cost <= auditCostLimit {
+		} else if (a.usedServers[read.request.Server] || !read.hasResponse || read.hasLaterConflict) && a.cost <= auditCostLimit {
 			a.repeatRead(rank.recorder, read)
 		}
 	}
@@ -165,22 +169,25 @@ func (a *footprintAudit) repeatRead(r *recorder, read *auditedRead) {
 	}
 	response := output.Actions[0].Message
 	a.cost += auditRequestCost + len(response)
-	footprint, responseHash := a.describeRequest(read.request, response), xxh3.Hash(response)
-	// The ranges are ignored, because a response can change in ways that its client ignores, such as the length of a hole.
-	isDeclared := func(later instrument.Footprint) bool {
-		return changesVariableOf(later, footprint) || changesVariableOf(later, read.footprint)
+	footprint := a.describeRequest(read.request, response)
+	if a.extractResult != nil {
+		response = a.extractResult(read.request, response)
 	}
-	if read.hasResponse && responseHash != read.responseHash && !slices.ContainsFunc(read.laterFootprints, isDeclared) {
+	responseHash := xxh3.Hash(response)
+	isDeclared := func(later instrument.Footprint) bool { return conflictsWithRead(later, footprint) }
+	if read.hasResponse && responseHash != read.responseHash && !read.hasLaterConflict && !slices.ContainsFunc(read.laterFootprints, isDeclared) {
 		a.addConflicts(read, footprint)
 	}
 	read.footprint, read.responseHash, read.hasResponse, read.laterFootprints = footprint, responseHash, true, nil
+	read.hasLaterConflict = false
 }
 
-func changesVariableOf(change, read instrument.Footprint) bool {
-	return slices.ContainsFunc(change.Accesses, func(changed instrument.Access) bool {
-		return changed.Mode != instrument.ReadAccess &&
-			slices.ContainsFunc(read.Accesses, func(access instrument.Access) bool { return access.Variable == changed.Variable })
-	})
+// conflictsWithRead reports whether the search sees a conflict between change and read.
+func conflictsWithRead(change, read instrument.Footprint) bool {
+	var changeStep, readStep schedule.Step
+	objectNames{}.addFootprint(&changeStep, instrument.Footprint{Accesses: change.Accesses, IsVolatile: true})
+	objectNames{}.addFootprint(&readStep, instrument.Footprint{Accesses: read.Accesses, IsVolatile: true})
+	return schedule.HasConflict(changeStep.Accesses, readStep.Accesses)
 }
 
 // addConflicts follows a change of the response to read, whose footprint is now current.

@@ -43,6 +43,8 @@ type Footprint struct {
 	CreatedEntry Variable
 	// CreatedAttributes identifies the other properties of that object on which later requests depend, such as its layout.
 	CreatedAttributes uint64
+	// RemovedIDs are the objects that the request is known to have removed, or whose data it has deleted.
+	RemovedIDs []uint64
 	// AddedEntries and RemovedEntries are the names that the request has added to directories, and removed from them.
 	AddedEntries, RemovedEntries []Variable
 	// Listing is nil unless the request has listed a directory.
