@@ -79,7 +79,10 @@ func (e steppedExecution) listCausingTimeouts(rank *tracedRank) iter.Seq[*timeou
 
 // findCausingTimeout returns the first result of listCausingTimeouts whose limit alone causes the error of rank, or nil. Unless
 // previous is nil, it begins after that one. It notes the result in result.Loops.
-func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout, result schedule.Result, runProbe probeFunction) (*timeout, error) {
+// With assumesWait, it does not test for a work loop.
+func (e steppedExecution) findCausingTimeout(
+	rank *tracedRank, previous *timeout, assumesWait bool, result schedule.Result, runProbe probeFunction,
+) (*timeout, error) {
 	for candidate := range e.listCausingTimeouts(rank) {
 		if previous != nil {
 			if candidate == previous {
@@ -87,16 +90,18 @@ func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout
 			}
 			continue
 		}
-		if isCause, err := e.isOnlyCause(rank, candidate, result, runProbe); err != nil {
+		runEarly := rank.newDelayedProbe(rank.findFirstAttempt(candidate), runProbe)
+		if isCause, err := e.isOnlyCause(rank, candidate, assumesWait, result, runEarly, runProbe); err != nil {
 			return nil, err
 		} else if !isCause {
 			continue
 		}
 		if _, isExplicit := rank.classifyError(); isExplicit {
-			for _, id := range e.listExcusingIDs(rank, candidate) {
-				result.AddExcusingTimeout(id)
+			ids, callIDs, err := e.listExcusingIDs(rank, candidate, runEarly)
+			if err != nil {
+				return nil, err
 			}
-			if id := e.getTimeoutIDs(rank, candidate, rank.index).byCalls; !result.Task.IsTolerated(id) {
+			for _, id := range append(ids, slices.DeleteFunc(callIDs, result.Task.IsTolerated)...) {
 				result.AddExcusingTimeout(id)
 			}
 		}
@@ -106,27 +111,31 @@ func (e steppedExecution) findCausingTimeout(rank *tracedRank, previous *timeout
 }
 
 // isOnlyCause reports whether the error of rank needs nothing but candidate.
-func (e steppedExecution) isOnlyCause(rank *tracedRank, candidate *timeout, result schedule.Result, runProbe probeFunction) (bool, error) {
+func (e steppedExecution) isOnlyCause(
+	rank *tracedRank, candidate *timeout, assumesWait bool, result schedule.Result, runEarly delayedProbe, runProbe probeFunction,
+) (bool, error) {
 	if isAtLimit, err := rank.hasReachedLimit(candidate, runProbe); err != nil || !isAtLimit {
 		return false, err
 	}
-	if isWorkLoop, err := rank.isWorkLoop(candidate, runProbe); err != nil || isWorkLoop {
-		return false, err
+	if !assumesWait {
+		if isWorkLoop, err := rank.isWorkLoop(candidate, runEarly, runProbe); err != nil || isWorkLoop {
+			return false, err
+		}
 	}
 	if isRefusedCall, _ := rank.classifyError(); isRefusedCall {
 		return e.precedesRefusedCall(rank, candidate, runProbe)
 	}
-	ids := e.listExcusingIDs(rank, candidate)
-	if slices.ContainsFunc(ids, result.Task.IsTolerated) {
-		return false, nil
+	ids, callIDs, err := e.listExcusingIDs(rank, candidate, runEarly)
+	if err != nil || slices.ContainsFunc(ids, result.Task.IsTolerated) {
+		return false, err
 	}
 	isBounded := result.Task.IsBounded || result.Task.Sample != nil
-	if id := e.getTimeoutIDs(rank, candidate, rank.index).byCalls; isBounded || result.Task.IsTolerated(id) {
-		needsRace, err := e.needsPartialResult(rank, candidate, runProbe)
-		if err != nil || needsRace && result.Task.IsTolerated(id) {
+	if hasToleratedCalls := slices.ContainsFunc(callIDs, result.Task.IsTolerated); isBounded || hasToleratedCalls {
+		needsRace, err := e.needsPartialResult(rank, candidate, runEarly, runProbe)
+		if err != nil || needsRace && hasToleratedCalls {
 			return false, err
 		} else if needsRace {
-			ids = append(ids, id)
+			ids = append(ids, callIDs...)
 		}
 	}
 	if hasRecovered, err := e.hasRecovered(rank, candidate, runProbe); err != nil || hasRecovered {
@@ -282,6 +291,15 @@ func (e steppedExecution) findAwaitedChange(original steppedExecution, reads, en
 	return false, true
 }
 
+// hasMissedChange reports whether e shows without a probe that ended, a timeout of rank, is premature.
+func (e steppedExecution) hasMissedChange(rank *tracedRank, ended *timeout) bool {
+	endSteps := e.listEndSteps()
+	return slices.ContainsFunc(e.listAttempts(rank, ended), func(reads []int) bool {
+		isFound, _ := e.findAwaitedChange(e, reads, endSteps)
+		return isFound
+	})
+}
+
 // findAbandonedWait returns the last timeout of rank if the rank has then returned without any change, or else nil.
 func findAbandonedWait(rank *tracedRank) *timeout {
 	if len(rank.timeouts) == 0 || !rank.hasReturned || rank.result != nil {
@@ -382,14 +400,20 @@ func findExcusedRanks(r *recorder, result schedule.Result, runProbe probeFunctio
 	if err := e.addToleratedTimeouts(result, runProbe); err != nil || !r.hasRankError {
 		return nil, err
 	}
+	// A complete search also has the schedules in which a wait with a premature timeout goes on. The error of a work loop is a finding
+	// in one of those, so a class with such a wait needs no probes for further ranks.
+	hasPrematureWait := false
 	for index, rank := range r.ranks {
 		if err := e.addHiddenTimeout(rank, runProbe); err != nil {
 			return nil, err
 		}
-		if causes[index], err = e.findCausingTimeout(rank, nil, result, runProbe); err != nil {
+		if causes[index], err = e.findCausingTimeout(rank, nil, hasPrematureWait, result, runProbe); err != nil {
 			return nil, err
 		}
 		ended[index] = cmp.Or(causes[index], findAbandonedWait(rank))
+		if !hasPrematureWait && causes[index] != nil && !result.Task.IsBounded && result.Task.Sample == nil {
+			hasPrematureWait = e.hasMissedChange(rank, causes[index])
+		}
 	}
 	hasOtherError := false
 	for index, rank := range r.ranks {
@@ -409,7 +433,7 @@ func findExcusedRanks(r *recorder, result schedule.Result, runProbe probeFunctio
 		// An earlier timeout may have led to the last one.
 		for index, previous := range causes {
 			if previous != nil {
-				if causes[index], err = e.findCausingTimeout(r.ranks[index], previous, result, runProbe); err != nil {
+				if causes[index], err = e.findCausingTimeout(r.ranks[index], previous, false, result, runProbe); err != nil {
 					return nil, err
 				}
 			}

@@ -40,7 +40,8 @@ type timeoutIDs struct {
 	byAttempt []uint64
 	// beforeLateResult is byResults for an error that precedes each further test of the awaited result. It also has the number of
 	// the rank's earlier timeouts of that call.
-	beforeLateResult uint64
+	// callsBeforeLateResult is the same for byCalls.
+	beforeLateResult, callsBeforeLateResult uint64
 }
 
 // getTimeoutIDs returns the IDs that ended, a timeout of rank, has for the rank at rankIndex.
@@ -70,6 +71,7 @@ func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIn
 		}
 	}
 	ids.beforeLateResult = xxh3.HashStringSeed(fmt.Sprint(earlierCount), ids.byResults)
+	ids.callsBeforeLateResult = xxh3.HashStringSeed(fmt.Sprintln(earlierCount), ids.byCalls)
 	return ids
 }
 
@@ -80,23 +82,41 @@ func (t *timeout) isDecisive(index int) bool {
 	return isAwaited && !isIncidental || slices.Contains(t.lastDecisive, index)
 }
 
-// listExcusingIDs returns the IDs of which none may be tolerated if ended excuses an error of rank.
-func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout) []uint64 {
+// listExcusingIDs returns the IDs of which none may be tolerated if ended excuses an error of rank. One of callIDs may be, unless
+// needsPartialResult holds.
+func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout, runEarly delayedProbe) (listed, callIDs []uint64, err error) {
 	ids := e.getTimeoutIDs(rank, ended, rank.index)
-	listed := []uint64{ids.byResults}
+	lastTest, err := e.findLastTest(rank, ended, runEarly)
+	listed, callIDs = []uint64{ids.byResults, ids.hashMissedTest(rank.observations[ended.end : lastTest+1])}, []uint64{ids.byCalls}
 	if ended.isInferred {
 		listed = append(listed, ids.byAttempt...)
 	}
-	if !e.hasFurtherTest(rank, ended) {
-		listed = append(listed, ids.beforeLateResult)
+	if lastTest < ended.end {
+		callIDs = append(callIDs, ids.callsBeforeLateResult)
 	}
-	return listed
+	return listed, callIDs, err
+}
+
+// hashMissedTest extends beforeLateResult by the last call of later, the observations since the timeout, and by its number of occurrences.
+func (ids timeoutIDs) hashMissedTest(later []observation) uint64 {
+	if len(later) == 0 {
+		return ids.beforeLateResult
+	}
+	last := later[len(later)-1]
+	call := describeAttempt(last)
+	count := countMatches(later, func(observed observation) bool {
+		return observed.hasSameCall(last) && describeAttempt(observed) == call
+	})
+	return xxh3.HashStringSeed(fmt.Sprintln(call, last.name, count), ids.beforeLateResult)
 }
 
 // needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen.
 // A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race. It also holds if rank has a
-// race outside its waits, which may correlate with the results.
-func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+// race outside its waits, which may correlate with the results, if the loop has seen a transient state, or if no result ends it.
+func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runEarly delayedProbe, runProbe probeFunction) (bool, error) {
+	if endsEarly, err := ended.endsByResult(runEarly); err != nil || !endsEarly {
+		return true, err
+	}
 	for index, observed := range rank.observations {
 		if (index < ended.start || index >= ended.end) && !observed.isPolled && len(e.listRacingChanges(rank, index)) > 0 {
 			return true, nil
@@ -105,8 +125,15 @@ func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, r
 	firstChange := len(e.steps)
 	for _, attempt := range rank.observations[ended.start:ended.end] {
 		for _, read := range e.listReads(attempt) {
-			if changes := e.listConflicts(read); len(changes) > 0 && changes[0] < read {
-				firstChange = min(firstChange, changes[0])
+			changes := e.listConflicts(read)
+			for index, seen := range changes {
+				if seen > read {
+					break
+				}
+				if slices.ContainsFunc(changes[index+1:], func(later int) bool { return schedule.HasConflict(e.accesses[seen], e.accesses[later]) }) {
+					return true, nil
+				}
+				firstChange = min(firstChange, seen)
 			}
 		}
 	}
@@ -114,24 +141,43 @@ func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, r
 		return false, nil
 	}
 	probed, err := runProbe(firstChange, newPreferenceRestriction(rank.index))
-	return err == nil && probed.ranks[rank.index].getErrorSite() != rank.getErrorSite(), err
+	if err != nil {
+		return false, err
+	}
+	// One fail can report both the timeout and an assertion.
+	repeated := probed.ranks[rank.index]
+	return repeated.getErrorSite() != rank.getErrorSite() || fmt.Sprint(repeated.result) != fmt.Sprint(rank.result), nil
 }
 
-// hasFurtherTest reports whether an observation of rank after ended could see the awaited result.
-func (e steppedExecution) hasFurtherTest(rank *tracedRank, ended *timeout) bool {
+// findLastTest returns the index of the last observation of rank after ended that could see the awaited result, and that the rank
+// also makes if the other ranks precede its loop. Without one, it returns the index of the last attempt.
+func (e steppedExecution) findLastTest(rank *tracedRank, ended *timeout, runEarly delayedProbe) (int, error) {
 	if ended.end == len(rank.observations) {
-		return false
+		return ended.end - 1, nil
 	}
 	awaited := e.listAwaitedChanges(rank, ended)
-	return slices.ContainsFunc(rank.observations[ended.end:], func(later observation) bool {
+	readsAwaited := func(read int) bool {
+		return slices.ContainsFunc(awaited, func(change int) bool { return schedule.HasConflict(e.accesses[change], e.accesses[read]) })
+	}
+	for index, later := range slices.Backward(rank.observations[ended.end:]) {
 		hasRelatedPath := func(attempt observation) bool {
 			return attempt.path == later.path || path.Dir(attempt.path) == later.path || attempt.path == path.Dir(later.path)
 		}
-		readsAwaited := func(read int) bool {
-			return slices.ContainsFunc(awaited, func(change int) bool { return schedule.HasConflict(e.accesses[change], e.accesses[read]) })
+		if !slices.ContainsFunc(rank.observations[ended.start:ended.end], hasRelatedPath) && !slices.ContainsFunc(e.listReads(later), readsAwaited) {
+			continue
 		}
-		return slices.ContainsFunc(rank.observations[ended.start:ended.end], hasRelatedPath) || slices.ContainsFunc(e.listReads(later), readsAwaited)
-	})
+		early, err := runEarly()
+		if err != nil {
+			return ended.end - 1, err
+		}
+		call := describeAttempt(later)
+		if slices.ContainsFunc(early.observations, func(observed observation) bool {
+			return observed.hasSameCall(later) && describeAttempt(observed) == call
+		}) {
+			return ended.end + index, nil
+		}
+	}
+	return ended.end - 1, nil
 }
 
 // listToleratedIDs returns the IDs for the rank at rankIndex that are tolerated if rank has that level of tolerance for ended.
@@ -141,7 +187,14 @@ func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, ran
 	}
 	switch ids := e.getTimeoutIDs(rank, ended, rankIndex); {
 	case level == toleranceUntilTest:
-		return []uint64{ids.beforeLateResult}
+		var listed []uint64
+		if !ended.isRepetition && !ended.isInferred && ended.isFutile {
+			listed = append(listed, ids.callsBeforeLateResult)
+		}
+		for index, _ := e.findLateResult(rank, ended); index >= ended.end; index-- {
+			listed = append(listed, ids.hashMissedTest(rank.observations[ended.end:index]))
+		}
+		return listed
 	case ended.isRepetition || !ended.isInferred && !ended.isFutile:
 		return []uint64{ids.byResults}
 	case ended.isInferred:

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"slices"
+	"sync"
 
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -10,19 +11,39 @@ import (
 // makes all of its attempts in any case: its limit is the amount of its work, and each missing result loses a part of that work.
 // With the result missing both make the same calls, so only executions with that result tell them apart.
 
-// isWorkLoop runs two probes in which the other ranks precede the first, or the last, attempt of candidate. The attempts that miss
-// the result add to those of a wait, whereas a work loop makes equally many in both. If the first probe has the error of t too,
-// it shows nothing, and the search judges that schedule.
-func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (bool, error) {
-	runDelayed := func(pauseStep int) (*tracedRank, error) {
-		probed, err := runProbe(pauseStep, newDelayRestriction(t.index))
+// delayedProbe returns a rank in the probe in which the other ranks precede one of its observations. It runs that probe once.
+type delayedProbe func() (*tracedRank, error)
+
+func (t *tracedRank) newDelayedProbe(observationIndex int, runProbe probeFunction) delayedProbe {
+	return sync.OnceValues(func() (*tracedRank, error) {
+		probed, err := runProbe(t.observations[observationIndex].steps[0], newDelayRestriction(t.index))
 		if err != nil {
 			return nil, err
 		}
 		return probed.ranks[t.index], nil
+	})
+}
+
+// endsByResult reports whether the loop of t makes fewer attempts, and has no timeout, if the other ranks precede it.
+func (t *timeout) endsByResult(runEarly delayedProbe) (bool, error) {
+	if t.loop == nil {
+		return false, nil
 	}
+	early, err := runEarly()
+	if err != nil {
+		return false, err
+	}
+	loop := early.findLoop(t.loop)
+	return loop != nil && loop.attemptCount < t.loop.attemptCount &&
+		!slices.ContainsFunc(early.timeouts, func(ended timeout) bool { return ended.loop == loop }), nil
+}
+
+// isWorkLoop runs two probes in which the other ranks precede the first, or the last, attempt of candidate. The attempts that miss
+// the result add to those of a wait, whereas a work loop makes equally many in both. If the first probe has the error of t too,
+// it shows nothing, and the search judges that schedule.
+func (t *tracedRank) isWorkLoop(candidate *timeout, runEarly delayedProbe, runProbe probeFunction) (bool, error) {
 	first := t.findFirstAttempt(candidate)
-	early, err := runDelayed(t.observations[first].steps[0])
+	early, err := runEarly()
 	if err != nil || early.getErrorSite() == t.getErrorSite() {
 		return false, err
 	}
@@ -39,7 +60,7 @@ func (t *tracedRank) isWorkLoop(candidate *timeout, runProbe probeFunction) (boo
 	if len(counters) == 0 {
 		return false, nil
 	}
-	late, err := runDelayed(t.observations[candidate.lastStart].steps[0])
+	late, err := t.newDelayedProbe(candidate.lastStart, runProbe)()
 	return err == nil && slices.ContainsFunc(counters, func(countAttempts attemptCounter) bool {
 		return countAttempts(late) == countAttempts(early)
 	}), err

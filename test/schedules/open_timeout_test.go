@@ -105,6 +105,21 @@ func TestWaitThatResemblesAWorkLoopIsNoFinding(t *testing.T) {
 	}
 }
 
+// In each script of testdata/unrecognized_work_loops, the limit is the amount of work, and nothing waits for the other rank.
+func TestRaceAfterAWorkLoopThatResemblesAWaitIsAFinding(t *testing.T) {
+	t.Parallel()
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/unrecognized_work_loops/*.star"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			if _, rankError := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1); rankError == nil {
+				violation = errors.New("no class has a rank error, expected one")
+			}
+			testutil.ExpectKnownBug(t, "A missing barrier after a work loop passes if the loop resembles a wait", violation)
+		})
+	}
+}
+
 func TestRecursiveWaitWhoseStagesHaveEqualResultsIsNoFinding(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2

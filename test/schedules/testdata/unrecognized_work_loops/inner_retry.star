@@ -1,0 +1,17 @@
+ranks = 2
+def put(io, path, data):
+    file = io.create(path + ".tmp")
+    io.write(file, 0, data)
+    io.close(file)
+    io.rename(path + ".tmp", path)
+def run(io, rank):
+    if rank:
+        return put(io, "/grid", "xyz")
+    ok = False
+    for step in range(3):
+        for _ in range(2):
+            if io.exists("/grid"):
+                put(io, "/o%d" % step, "x")
+                ok = True
+                break
+    ok or fail("no output")
