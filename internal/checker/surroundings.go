@@ -61,7 +61,7 @@ func DescribeSurroundings(checkerPath string, program []byte) ([]byte, error) {
 	}
 	addDirectory(observer.WorkingDirectoryLocation, ".")
 	for _, entry := range os.Environ() {
-		if name, _, _ := strings.Cut(entry, "="); readsVariable(program, name) {
+		if name, value, _ := strings.Cut(entry, "="); readsVariable(program, name, value) {
 			entries = append(entries, variablePrefix+name)
 		}
 	}
@@ -77,10 +77,15 @@ func mentionsName(program []byte, fileName string) bool {
 	return bytes.Contains(program, []byte(fileName)) || extension != "" && bytes.Contains(program, []byte("*"+extension))
 }
 
-// readsVariable reports whether program is a script that refers to the variable name, and does not assign it.
-func readsVariable(program []byte, name string) bool {
-	if name == "PWD" || !bytes.HasPrefix(program, []byte("#!")) || !bytes.Contains(program, []byte(name)) || bytes.Contains(program, []byte(name+"=")) {
+// readsVariable reports whether program is a script that refers to the variable name, and does not assign it. A reference
+// whose default equals value does not count, and neither do the variables that the shell sets itself.
+func readsVariable(program []byte, name, value string) bool {
+	if name == "PWD" || name == "_" || !bytes.HasPrefix(program, []byte("#!")) ||
+		!bytes.Contains(program, []byte(name)) || bytes.Contains(program, []byte(name+"=")) {
 		return false
+	}
+	for _, format := range []string{"${%s:-%s}", "${%s-%s}", "${%s:=%s}", `.get("%s", "%s")`, ".get('%s', '%s')"} {
+		program = bytes.ReplaceAll(program, fmt.Appendf(nil, format, name, value), nil)
 	}
 	isMatch, _ := regexp.Match(`[$"'{.]`+regexp.QuoteMeta(name)+`\b`, program) // A name that is no UTF-8 does not match.
 	return isMatch

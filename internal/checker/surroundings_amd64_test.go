@@ -52,6 +52,14 @@ func TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas(t *testing.T) {
 		shell + `mkdir -p "$TMPDIR/$EXPECTED_TEXT"; echo >>"$TMPDIR/log$EXPECTED_TEXT"` + readImage: "pass",
 		shell + `git -C "$1" status 2>&1 | grep .git; test ! -s "$2"`:                               "status 1",
 		python + "import json, importlib.metadata as m; m.entry_points()" + useImage:                "pass",
+
+		shell + `echo "$EXPECTED_TEXT"; cp "$1/disk/a" "$(mktemp -p "$1/disk")"`:                                      "pass",
+		shell + `echo "$EXPECTED_TEXT"; t=$(mktemp -d -p "$1/disk"); cp "$1/disk/a" "$t/$$"; cat "$t/$$"; rm -r "$t"`: "pass",
+		shell + `mktemp -p "$1/disk"; test -z "$EXPECTED_TEXT" || grep -q a "$1/disk/a"; true`:                        needs + "the variable EXPECTED_TEXT",
+		shell + `test ! -e "$1/disk/$EXPECTED_TEXT.lock"`:                                                             needs + "the variable EXPECTED_TEXT",
+		shell + `grep -q "${EXPECTED_TEXT:-a}" "$1/disk/a"`:                                                           "pass",
+		shell + `grep -q "${EXPECTED_TEXT:-.}" "$1/disk/a"`:                                                           needs + "the variable EXPECTED_TEXT",
+		shell + `grep -q "${EXPECTED_TEXT:-a}" "$1/disk/a" && test -z "$EXPECTED_TEXT"`:                               needs + "the variable EXPECTED_TEXT",
 	}
 	for program := range expectedByProgram {
 		if _, err := os.Stat("/usr/bin/git"); err != nil && strings.Contains(program, "git -C") {

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/sdk/disk"
 )
 
 // probeValue stands for the user's value of a variable, which a trace does not store. It is a true flag, a number and a name.
@@ -71,8 +73,23 @@ func (r *Runner) observeReference(variables ...string) (_ map[referenceObservati
 		}
 		observations[referenceObservation{isFinal: isFinal, status: run.Status}] = true
 		for _, access := range run.Accesses {
+			if run.HasModifiedImage && !hasPath(files, access.Path) {
+				continue // It may be a temporary file with a random name.
+			}
 			observations[referenceObservation{isFinal: isFinal, access: image.Access{Kind: access.Kind, Path: access.Path}}] = true
 		}
 	}
 	return observations, nil
+}
+
+// hasPath reports whether files has accessPath, which has the form of image.Access.Path.
+func hasPath(files *image.Image, accessPath string) bool {
+	serverName, filePath, _ := strings.Cut(strings.TrimPrefix(accessPath, "/"), "/")
+	for server, serverDisk := range files.GetDisks() {
+		if files.GetServerName(server) == serverName {
+			kind, err := serverDisk.GetKind("/" + filePath)
+			return err == nil && kind != disk.Absent
+		}
+	}
+	return accessPath == "/"
 }

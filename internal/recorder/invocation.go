@@ -222,6 +222,9 @@ func validateEnvironment(programPath string, declared []string) error {
 		return fmt.Errorf("read the string constants of %s: %w", programPath, err)
 	}
 	ownNames := listVariableNames(ownConstants, recorder)
+	if !ownConstants["PWD"] && !linksFunction(program, "os.ExpandEnv") {
+		delete(ownNames, "PWD") // Each shell exports it, and help texts mention it.
+	}
 	delete(ownNames, "_") // The shell sets it to the path of the command.
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
@@ -236,6 +239,11 @@ func validateEnvironment(programPath string, declared []string) error {
 		}
 	}
 	return nil
+}
+
+// linksFunction reports whether the table of function names in program, which also has the inlined ones, has functionName.
+func linksFunction(program []byte, functionName string) bool {
+	return bytes.Contains(program, fmt.Appendf(nil, "\x00%s\x00", functionName))
 }
 
 // listVariableNames returns constants, and the names that os.Expand finds in them. A constant can extend into its neighbors, such

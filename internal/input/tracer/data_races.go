@@ -41,7 +41,7 @@ func listReadCandidates(steps []capture.Step) (candidates []int) {
 	// pending holds the first and the last index of each reader of a path. descendants holds those paths by their ancestors.
 	pending, descendants := map[string]map[reader][2]int{}, map[string][]string{}
 	for index, step := range steps {
-		if step.ReadName != "" && !step.IsAwaited {
+		if step.IsRead() && !step.IsAwaited {
 			if pending[step.Path] == nil {
 				pending[step.Path] = map[reader][2]int{}
 				for ancestor := path.Dir(step.Path); len(ancestor) > 1; ancestor = path.Dir(ancestor) {
@@ -90,7 +90,9 @@ func (t *orderingTest) addDataRaces() bool {
 // runDataRacePlans holds t.dataRaces, and the steps that those holds add.
 func (t *orderingTest) runDataRacePlans(ctx context.Context) error {
 	for t.addDataRaces() {
-		for _, runStage := range []func(context.Context) error{t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans} {
+		for _, runStage := range []func(context.Context) error{
+			t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runLongTimeoutPlans,
+		} {
 			if err := runStage(ctx); err != nil {
 				return err
 			}

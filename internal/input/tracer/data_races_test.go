@@ -57,6 +57,7 @@ func TestMissingWaitForAReadOrAnEarlierWriteIsFound(t *testing.T) {
 		"open('a/t', 'w').write('new'); thread = start_thread(lambda: print(open('a/f').read())); os.replace('a/t', 'a/f')": "mark new",
 		"thread = start_thread(lambda: print(os.path.exists('a/done'))); finish()":                                          "mark True",
 		"thread = start_thread(lambda: print(len(os.listdir('a')))); finish()":                                              "mark 2",
+		"thread = start_thread(lambda: os.open('a/f', os.O_CREAT)); os.rename('a/f', 'a/g')":                                "; create /f",
 
 		// The main thread reads, and the first write of the other one is followed by a second.
 		"thread = start_thread(lambda: time.sleep(1), lambda: os.pwrite(file, b'new', 0)); print(os.pread(file, 3, 0).decode())": "mark new",
@@ -73,4 +74,17 @@ func TestMissingWaitForAReadOrAnEarlierWriteIsFound(t *testing.T) {
 func TestSequentialScriptThatReadsHasNoBound(t *testing.T) {
 	t.Parallel()
 	requireCoverage(t, prepareOptions(t, "echo old >a/f", "sh", "-c", "cat a/f >a/t; ls a; mv a/t a/f; sync a"), "[]")
+}
+
+func TestSequentialScriptThatAppendsHasNoBound(t *testing.T) {
+	t.Parallel()
+	requireCoverage(t, prepareOptions(t, "echo old >a/f", "sh", "-c", "echo 1 >>a/f; (echo 2 >>a/f); mv a/f a/g; sync a"), "[]")
+}
+
+func TestUnreachedReadCountsAsUntested(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	const program = "import tempfile; file, _ = tempfile.mkstemp(dir='a'); thread = start_thread(lambda: os.pread(file, 3, 0)); " +
+		"thread.join(); os.pwrite(file, b'new', 0)"
+	requireCoverage(t, prepareOptions(t, ": >a/f", getPythonCommand(t, pythonPrelude+program)...), "no rerun has held")
 }

@@ -26,7 +26,11 @@ func (t *orderingTest) runFurtherPlans(ctx context.Context) error {
 				return err
 			}
 			for _, stepIndex := range log.UnreachedStarts {
-				delete(t.isCandidate, stepIndex)
+				if t.isReadOfRandomPath(stepIndex, log) {
+					isUnreached[stepIndex] = true
+				} else {
+					delete(t.isCandidate, stepIndex)
+				}
 			}
 			if len(log.Holds) > 0 {
 				t.applyHolds(plans[index].StepIndexes, log.Holds, hasDiverged)
@@ -40,6 +44,15 @@ func (t *orderingTest) runFurtherPlans(ctx context.Context) error {
 	}
 }
 
+// isReadOfRandomPath reports whether the step at stepIndex is a read beside a peer, of a path that the baseline changes and rerun
+// never uses. Unlike a surplus poll, that read has run under another name, so it counts as untested.
+func (t *orderingTest) isReadOfRandomPath(stepIndex int, rerun *capture.Log) bool {
+	read := t.baseline.Steps[stepIndex]
+	usesPath := func(step capture.Step) bool { return step.Path == read.Path || step.NewPath == read.Path }
+	return read.ReadName != "" && read.HasPeers && !slices.ContainsFunc(rerun.Steps, usesPath) &&
+		slices.ContainsFunc(t.baseline.Steps, func(step capture.Step) bool { return isChange(step) && usesPath(step) })
+}
+
 // runTimeoutPlans holds t.timedSteps again, past the timeouts. A program may fail at a timeout, which would hide what the
 // shorter holds show, so these plans are separate.
 func (t *orderingTest) runTimeoutPlans(ctx context.Context) (err error) {
@@ -47,7 +60,7 @@ func (t *orderingTest) runTimeoutPlans(ctx context.Context) (err error) {
 	return err
 }
 
-// runLongTimeoutPlans is repeatTimeoutPlans for t.longTimedSteps. It comes last, because it can use up the time.
+// runLongTimeoutPlans is repeatTimeoutPlans for t.longTimedSteps. It can use up the time, so only the data races follow it.
 func (t *orderingTest) runLongTimeoutPlans(ctx context.Context) (err error) {
 	for previousCount := 0; err == nil && len(t.longTimedSteps) != previousCount; {
 		previousCount = len(t.longTimedSteps)

@@ -127,7 +127,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		}
 	}
 	for _, runStage := range []func(context.Context) error{
-		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runDataRacePlans, t.runLongTimeoutPlans,
+		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runLongTimeoutPlans, t.runDataRacePlans,
 	} {
 		if err := runStage(ctx); err != nil {
 			return err

@@ -38,6 +38,8 @@ type call struct {
 	isPlainOpen bool
 	// readOperand is nil, or the traced file that the call reads or looks up.
 	readOperand *operand
+	// ignoresAccessErrors is set while the operand of a read is resolved.
+	ignoresAccessErrors bool
 	// awaitsLauncher marks a write of an MPI rank to its launcher. Other steps execute meanwhile, since it may need them.
 	awaitsLauncher bool
 	// spliceLength, unless 0, replaces the length argument of a splice while that executes.
@@ -114,7 +116,7 @@ func (c *call) getArgument(index int) uint64 {
 
 // checkAccess reports an error of the tracer's access to the task, unless that has been killed.
 func (c *call) checkAccess(err error) {
-	if err != nil && unix.PtraceGetRegs(c.task.id, new(unix.PtraceRegs)) == nil {
+	if err != nil && !c.ignoresAccessErrors && unix.PtraceGetRegs(c.task.id, new(unix.PtraceRegs)) == nil {
 		c.rejectCall("cannot inspect a process that is set-user-ID or not dumpable: %v", err)
 	}
 }

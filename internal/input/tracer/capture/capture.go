@@ -101,6 +101,9 @@ type Step struct {
 	PassedBarrierCount, EnteredBarrierCount int
 }
 
+// IsRead includes an open with O_CREAT that has changed nothing, because it has only looked up its path.
+func (s Step) IsRead() bool { return s.ReadName != "" || s.Op == trace.Create && !s.HasSucceeded }
+
 // Hold is the result of holding the call of one baseline step.
 type Hold struct {
 	StepIndex int
@@ -173,8 +176,8 @@ type Summary struct {
 	HasRelaxedRank, HasSharedMPIFile bool
 	// Holds omits those that Rerun.Deadline has cut short.
 	Holds []Hold
-	// UnreachedStarts holds the starts among Plan.StepIndexes that a complete rerun has not made. The numbers of threads and of
-	// polls vary between runs.
+	// UnreachedStarts holds the starts and reads among Plan.StepIndexes that a complete rerun has not made. The numbers of threads
+	// and of polls vary between runs.
 	UnreachedStarts []int
 	// Input is what the program has read from its standard input.
 	Input []byte

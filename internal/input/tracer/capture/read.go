@@ -10,12 +10,15 @@ func decodeLookup(a argument) func(*call) {
 	return func(c *call) { c.declareRead(a) }
 }
 
-// declareRead sets c.readOperand, if a names a traced file that another task could change.
+// declareRead sets c.readOperand, if a names a traced file that another task could change. A read changes nothing, so one
+// of a process that is not dumpable is no error.
 func (c *call) declareRead(a argument) {
 	if len(c.tasks) == 1 {
 		return
 	}
-	if target := c.findOperand(a); target.isTraced() {
+	c.ignoresAccessErrors = true
+	target := c.findOperand(a)
+	if c.ignoresAccessErrors = false; target.isTraced() {
 		c.readOperand = &target
 	}
 }

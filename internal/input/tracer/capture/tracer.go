@@ -111,7 +111,8 @@ func runTracer(request Request, directory string) error {
 	}
 	if t.Rerun != nil && t.summary.Error == "" {
 		t.summary.UnreachedStarts = slices.DeleteFunc(slices.Clone(t.Rerun.StepIndexes), func(index int) bool {
-			return t.holder.isMatched[index] || t.Rerun.Baseline[index].Op != StartOp
+			step := t.Rerun.Baseline[index]
+			return t.holder.isMatched[index] || step.Op != StartOp && !step.IsRead()
 		})
 	}
 	return errors.Join(writer.Flush(), file.Close(), t.dataWriter.Flush(), dataFile.Close(),
