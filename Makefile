@@ -26,7 +26,7 @@ test-all:
 test-cases:
 	$(TEST) ./test/cases -cases -parallel 12
 
-# Each build runs the quick suite, in about 40 core-minutes if it passes.
+# Each build runs the quick suite, in about 100 core-minutes if it passes.
 test-missed-bugs:
 	$(TEST) ./test/designs -quick-suite -run '^TestQuickSuiteFindsMissedFaultBugs$$'
 

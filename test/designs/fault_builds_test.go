@@ -14,7 +14,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-var runsQuickSuite = flag.Bool("quick-suite", false, "run the quick suite on each of ListFaultBuilds, in up to an hour of CPU time each")
+var runsQuickSuite = flag.Bool("quick-suite", false, "run the quick suite on each of ListFaultBuilds, in about two hours of CPU time each")
 
 func TestFaultEditsApply(t *testing.T) {
 	t.Parallel()
