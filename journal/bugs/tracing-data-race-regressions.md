@@ -13,7 +13,7 @@
 
 ## Cost
 
-The tester measured these at dda5e7df and at 145b4bf2, on four shared cores. They remain.
+The independent test of the tracer measured these at dda5e7df and at 145b4bf2, on four shared cores. They remain.
 
 | program | before | after | cause |
 |---|---|---|---|
