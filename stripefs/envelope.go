@@ -89,6 +89,8 @@ type requestEnvelope struct {
 
 	server  int
 	message []byte
+	// checkedKeys are the keys of the server's last hasConflict for this request.
+	checkedKeys []string
 }
 
 // acknowledgement is valid only for the start of the server that has sent the change, because a restored history repeats the stamps.

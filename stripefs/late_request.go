@@ -23,6 +23,8 @@ type conflictTracker struct {
 	droppedStamp   stamp
 	// priority is nil unless the server waits for a resend. See resend_priority.go.
 	priority *priorityGrant
+	// suspendedCount is the number of requests without requestEnvelope.Priority that wait for the end of a grant.
+	suspendedCount int
 	// retainedMessages is ordered by expiry. See retained_messages.go.
 	retainedMessages []retainedMessage
 }
@@ -34,7 +36,7 @@ func (s *restartableServer) getReplyStamp() stamp {
 func (s *restartableServer) noteConflicts(keys ...string) {
 	if s.conflictStamps == nil {
 		s.conflictStamps = map[string]stamp{}
-	} else if len(s.conflictStamps) >= maximumImageCount {
+	} else if len(s.conflictStamps) >= maximumImageCount && s.priority == nil { // The drop would make the resend late.
 		clear(s.conflictStamps)
 		s.droppedStamp = s.getReplyStamp()
 	}
@@ -45,6 +47,7 @@ func (s *restartableServer) noteConflicts(keys ...string) {
 }
 
 func (s *restartableServer) hasConflict(envelope *requestEnvelope, keys ...string) bool {
+	envelope.checkedKeys = keys
 	return s.droppedStamp.isAfter(envelope.LastReply) ||
 		slices.ContainsFunc(keys, func(key string) bool { return s.conflictStamps[key].isAfter(envelope.LastReply) })
 }
@@ -124,20 +127,25 @@ func (c *connection) sendConflicts(envelopes []requestEnvelope) error {
 // noteRemoteConflicts precedes the update of the backup with batch. The inode of an entry, or an ancestor of its directory,
 // can be on the other metadata server, whose changes arrive here before their call returns.
 func (s *restartableServer) noteRemoteConflicts(batch changeBatch) {
+	s.noteConflicts(s.listRemoteConflicts(batch)...)
+}
+
+func (s *restartableServer) listRemoteConflicts(batch changeBatch) (keys []string) {
 	newCount := min(batch.Last.Index-min(batch.Last.Index, s.backup.last.Index), uint64(len(batch.Rows)))
 	for _, change := range batch.Rows[uint64(len(batch.Rows))-newCount:] {
 		if key, isLease := s.leases.decodeKey(change); isLease {
-			s.noteConflicts(getInodePath(key.Group))
+			keys = append(keys, getInodePath(key.Group))
 		} else if key, isImage := s.images.decodeKey(change); isImage && strings.HasPrefix(key.Key, inodesPath) {
-			s.noteConflicts(key.Key)
+			keys = append(keys, key.Key)
 		} else if image := new(pathImage); isImage && wire.Decode(change.Value, image) == nil {
 			if entry, _ := ParseEntry(image.Attributes[entryAttribute]); entry.Kind == disk.File && entry.ID.GetServer() == s.index {
-				s.noteConflicts(getFileRenameKey(entry.ID))
+				keys = append(keys, getFileRenameKey(entry.ID))
 			}
 		} else if _, isRenameCount := s.directoryRenameCount.decodeKey(change); isRenameCount {
-			s.noteConflicts(directoryRenameKey)
+			keys = append(keys, directoryRenameKey)
 		}
 	}
+	return keys
 }
 
 // isLate is false for a request that changes nothing, or that must complete its call.

@@ -1,12 +1,14 @@
 package stripefs_test
 
 import (
+	"fmt"
 	"iter"
 	"testing"
 	"time"
 
 	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 // The other client causes a conflict between any two exchanges of the call, unless a server suspends it. The time is virtual.
@@ -85,4 +87,75 @@ func TestNoResendOfKilledClientDestroysLaterData(t *testing.T) {
 			}
 		}
 	}
+}
+
+// starveUntilKill makes each send of call late with directory renames, and returns the undelivered send that asks for a long priority.
+func (c *faultyCluster) starveUntilKill(other *stripefs.Client, call clientCall) (delayed []wire.Request) {
+	remainingCount := 20
+	_ = call(c.newInterceptedClient(func(requests []wire.Request) error {
+		if remainingCount--; remainingCount == 0 {
+			delayed = cloneRequests(requests)
+		}
+		if remainingCount <= 0 {
+			return errKilled
+		}
+		c.measureCalls(other, newRenameCall("/b/c", "/b/d"), newRenameCall("/b/d", "/b/c"))
+		return nil
+	}))
+	c.measureCalls(other, newRenameCall("/b/c", "/b/d"), newRenameCall("/b/d", "/b/c"))
+	return delayed
+}
+
+// measureCalls returns the virtual duration of calls.
+func (c *faultyCluster) measureCalls(client *stripefs.Client, calls ...clientCall) time.Duration {
+	start := c.Now()
+	runCalls(c.t, client, calls...)
+	return c.Now().Sub(start)
+}
+
+func TestPrioritySuspendsOnlyConflictingRequests(t *testing.T) {
+	t.Parallel()
+	mkdir := (*stripefs.Client).Mkdir
+	for name, conflictingCall := range map[string]clientCall{
+		"directory rename": newRenameCall("/b/c", "/b/d"), "same name": newPathCall((*stripefs.Client).Unlink, "/file"),
+		"same file": newWriteCall("/file", 0, threeUnits),
+	} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		other := stripefs.NewClient(cluster)
+		runCalls(t, other, newCreateCall("/file"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/b/c"))
+		_, err := cluster.Exchange(cluster.starveUntilKill(other, newPathCall((*stripefs.Client).Unlink, "/file")))
+		requireNoError(t, err)
+		duration := cluster.measureCalls(stripefs.NewClient(cluster), newCreateCall("/x"), newSyncedWriteCall("/x", 0, threeUnits),
+			newRenameCall("/x", "/y"), newRenameCall("/y", "/b/y"), newTruncateCall("/b/y", 5), newPathCall((*stripefs.Client).Unlink, "/b/y"),
+			newPathCall(mkdir, "/z"), newPathCall((*stripefs.Client).Rmdir, "/z"))
+		if duration != 0 {
+			t.Errorf("%s: the calls without a conflict took %v, expected 0", name, duration)
+		}
+		if cluster.measureCalls(other, conflictingCall) == 0 {
+			t.Errorf("%s: the conflicting call took no time, expected a suspension", name)
+		}
+	}
+}
+
+func TestKilledJobSuspendsDirectoryRenamesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	other, mkdir := stripefs.NewClient(cluster), (*stripefs.Client).Mkdir
+	runCalls(t, other, newCreateCall("/file"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/b/c"))
+	delayedByRank := make([][]wire.Request, 4)
+	for rank := range delayedByRank {
+		delayedByRank[rank] = cluster.starveUntilKill(other, newPathCall((*stripefs.Client).Unlink, "/file"))
+	}
+	suspensionCount := 0
+	for _, delayed := range delayedByRank {
+		testutil.RequireValue(cluster.Exchange(delayed))(t)
+		if cluster.measureCalls(other, newRenameCall("/b/c", "/b/d"), newRenameCall("/b/d", "/b/c")) > 0 {
+			suspensionCount++
+		}
+	}
+	var violation error
+	if suspensionCount > 1 {
+		violation = fmt.Errorf("%d suspensions, expected at most 1", suspensionCount)
+	}
+	testutil.ExpectKnownBug(t, "each starved rank suspends the directory renames of other jobs", violation)
 }

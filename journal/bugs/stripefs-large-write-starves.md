@@ -8,6 +8,6 @@
   - The priority doubles up to ten minutes, the time for which a client waits for a server. A resend within the priority is not late. So it doubles only after a longer
     round trip, and each client with round trips below that maximum ends its call.
 - **Failed attempts:** none.
-- **Cost:** up to 2 GiB of memory on a storage server, which it frees at its first request after the expiry. A client that dies with priority suspends one server for less than twice its
-  earlier round trips. Each starved call of a slow client suspends it for a few round trips.
+- **Cost:** up to 2 GiB of memory on a storage server, which it frees at its first request after the expiry. A client that dies with priority suspends the conflicting requests of one server for less than twice its
+  earlier round trips. Each starved call of a slow client suspends them for a few round trips.
 - **Test:** `TestLateWriteSendsItsDataOnce`; `TestCallEndsDespiteContinuousConflicts` with round trips of 5 s.
