@@ -12,7 +12,6 @@ func GetPlacement() instrument.Placement {
 	return instrument.Placement{
 		ServerCount: MetadataServerCount, GetServer: func(id uint64) int { return ID(id).GetServer() },
 		HasLocalChanges: true, DiscardsUnsyncedData: true,
-		DefaultStripeCount: GetDefaultLayout().StripeCount, DefaultStripeSize: GetDefaultLayout().StripeSize,
 		StorageCount: StorageServerCount, GetFirstStorage: func(id uint64) int { return ID(id).getFirstStorage() },
 	}
 }

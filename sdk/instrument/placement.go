@@ -9,13 +9,10 @@ type Placement struct {
 	// StorageCount and GetFirstStorage are the same for the server on which the data of a file starts.
 	StorageCount    int
 	GetFirstStorage func(fileID uint64) int
-	// DefaultStripeCount and DefaultStripeSize are the layout of a file that a script creates without those arguments, or 0 if unknown.
-	DefaultStripeCount int
-	DefaultStripeSize  int64
 	// HasLocalChanges declares a guarantee that refutes failures: in every schedule and placement, a name or size changes
 	// by a disk call on the server of its directory, and data by a write on the server of its stripe, during the
 	// client's request. So a disk that orders those calls orders the changes. The storage servers follow the others, and
-	// a rename between two servers is durable when it returns. The data of one write reaches each server in ascending order.
+	// a rename between two servers is durable when it returns.
 	HasLocalChanges bool
 	// DiscardsUnsyncedData declares that, on a disk that can expose stale data, recovery discards the data of a file
 	// beyond the length that a sync has found on its server, after it had synced the size.

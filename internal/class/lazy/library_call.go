@@ -133,10 +133,6 @@ func (e *evaluator) callLibrary(called library) value {
 
 // attemptCall performs call in the flow. Each case of its result is the text of an error, or a tuple with a stock result of performCall.
 func (e *evaluator) attemptCall(call fsview.SimulatedCall, handles map[int]value) value {
-	if log := e.restart.log; log != nil {
-		log.isLibraryCall = true
-		defer func() { log.isLibraryCall = false }()
-	}
 	return e.attemptFlow(func() value {
 		result := e.performCall(call, handles[call.Handle])
 		if call.Name == "create" || call.Name == "open" {

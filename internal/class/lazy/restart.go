@@ -117,7 +117,7 @@ func (p *Program) EvaluateRestart(
 			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
 		}
 		if options.Crash != nil {
-			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}, layouts: map[fsview.Node]*changelog.Layout{}}
+			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}}
 			requireFlow(e.iterateValue(indexes, restartRank))
 			e.crashRestart()
 			e.stepCount = 0

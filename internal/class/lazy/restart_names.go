@@ -169,7 +169,6 @@ func (e *evaluator) callCreate(arguments []value) value {
 		switch overlay, selector := e.call.Overlay, e.getSelector(); last.node.Kind {
 		case disk.Absent:
 			last.node = overlay.newNode(disk.File)
-			e.logLayout(last.node, arguments[1], arguments[2])
 			overlay.versions[last.node.Handle] = []fileVersion{overlay.newVersion(selector, selector, newZeros(0))}
 			e.changeEntries(fsview.Node{}, last)
 		case disk.File:

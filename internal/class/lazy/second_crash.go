@@ -20,9 +20,6 @@ type changeLog struct {
 	// files lists the keys of edits in the order of their first change.
 	files []fsview.Node
 	edits map[fsview.Node][]loggedEdit
-	// layouts has the changelog.Change.Layout of each new file. A library does not report those of its files.
-	layouts       map[fsview.Node]*changelog.Layout
-	isLibraryCall bool
 	// partitions holds one partition of the first crashes per call of logPosition.
 	partitions [][]condition
 }
@@ -110,16 +107,6 @@ func (e *evaluator) changeEntries(removed fsview.Node, entries ...link) {
 	e.logChange(change)
 }
 
-// logLayout stores the arguments with which file is created. An omitted one is nil.
-func (e *evaluator) logLayout(file fsview.Node, stripeCount, stripeSize value) {
-	count, isConstantCount := asInteger(stripeCount)
-	size, isConstantSize := asInteger(stripeSize)
-	log := e.restart.log
-	if log != nil && !log.isLibraryCall && (isConstantCount || stripeCount == nil) && (isConstantSize || stripeSize == nil) {
-		log.layouts[file] = &changelog.Layout{StripeCount: count, StripeSize: size}
-	}
-}
-
 // logEdit adds a change of file, whose size was oldLength, to the content snapshot.
 func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, snapshot *text) {
 	log := e.restart.log
@@ -148,10 +135,7 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 		}
 	}
 	addSize(snapshot.length)
-	logged.data = e.logChange(changelog.Change{Kind: changelog.Data, Object: file, Layout: log.layouts[file]})
-	if !changed.isTruncate {
-		logged.data.FirstSector, logged.data.EndSector = logged.getSectorRange(e.restart.Crash.GetSectorSize())
-	}
+	logged.data = e.logChange(changelog.Change{Kind: changelog.Data, Object: file})
 	log.edits[file] = append(log.edits[file], logged)
 }
 

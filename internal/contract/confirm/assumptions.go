@@ -35,19 +35,17 @@ func (c *Confirmer) TestUnrefuted(suspect Suspect) guard.Guard {
 // make an unsynced write take effect, so the discard of such data by recovery then refutes nothing.
 func (c *Confirmer) getRefutedUnderRules() guard.Guard {
 	table, isDiscardable := c.index.graph.Table, map[persistence.Node]bool{}
-	var discardedPairs []guard.Guard
 	if slices.ContainsFunc(c.servers.ListAssumptions(), func(text string) bool {
 		a, _ := assumption.ParseText(text)
 		return a.Relation == assumption.Before && a.First.Call == "write"
 	}) {
-		discardedPairs = c.discardedPairs
 		for _, change := range slices.Concat(c.index.callChanges...) {
 			isDiscardable[change.node] = change.needsSyncedLength
 		}
 	}
 	return table.Or(slices.DeleteFunc(slices.Clone(c.refutedCubes), func(cube guard.Guard) (needsData bool) {
 		table.VisitLiterals(cube, func(node persistence.Node, isIn bool) { needsData = needsData || isIn && isDiscardable[node] })
-		return needsData || slices.Contains(discardedPairs, cube)
+		return needsData
 	})...)
 }
 

@@ -33,9 +33,7 @@ type Confirmer struct {
 	servers Servers
 	// refutedCubes hold on no servers with the declared guarantees.
 	refutedCubes []guard.Guard
-	// discardedPairs are the elements of refutedCubes that rely on the discard of the unsynced data of restart.
-	discardedPairs []guard.Guard
-	attempts       []attempt
+	attempts     []attempt
 }
 
 type attempt struct {
@@ -82,28 +80,10 @@ func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error)
 		if err != nil {
 			return false, err
 		}
-		if open != guard.False && !c.refuteSecondCrash(suspect, model) {
+		if open != guard.False {
 			openCubes = append(openCubes, open)
 		}
 	}
-}
-
-// refuteSecondCrash reports whether the guarantees of the servers exclude the second crash of model, and then refutes all that they exclude.
-// No recording has tested them on the calls of restart, so real servers must first have failed to reproduce model.
-func (c *Confirmer) refuteSecondCrash(suspect Suspect, model guard.Cube) bool {
-	if !suspect.IsSecondCrash {
-		return false
-	}
-	guarantees, table := c.index.verifyServerGuarantees(), c.index.graph.Table
-	excluded := suspect.Pairs.TestExcludedPairs(guarantees)
-	isRefuted := table.Evaluate(excluded, model.BuildSmallestPair(table.GetGraph()))
-	if isRefuted {
-		c.refutedCubes = append(c.refutedCubes, excluded)
-	}
-	if isRefuted && guarantees.DiscardsUnsyncedData {
-		c.discardedPairs = append(c.discardedPairs, excluded)
-	}
-	return isRefuted
 }
 
 // resolveModel refutes model or finds a new cause, and otherwise returns an open cube that includes model.

@@ -24,7 +24,6 @@ type lossKey struct {
 type loss struct {
 	change *changelog.Change
 	node   persistence.Node
-	part   int64
 	isTail bool
 }
 
@@ -44,10 +43,6 @@ type crash struct {
 	losses            []loss
 	lossIndexes       map[lossKey]int
 	stepCount         int
-	// journals is the argument of listSequences.
-	journals map[fsview.Node]string
-	// explorations is set in Evaluation.crash, which has the changes and the losses of all its elements.
-	explorations []*crash
 	// placed is nil on a contract graph.
 	placed fsview.PlacedFileSystem
 }
@@ -83,7 +78,7 @@ func (c *crash) TestLoss(lost *changelog.Change, part int64) task.Condition {
 	if c.isExhausted() {
 		return task.Never
 	}
-	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses + index), part, part < 0})
+	c.losses = append(c.losses, loss{lost, c.getLossNode(c.reserved.losses + index), part < 0})
 	return task.Condition(c.table.NewLiteral(c.getLossNode(c.reserved.losses + index)))
 }
 

@@ -187,7 +187,6 @@ func (c *crash) DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, c
 	c.changes, c.losses, c.lossIndexes, c.stepCount = changes, nil, map[lossKey]int{}, 0
 	c.placed, _ = files.(fsview.PlacedFileSystem)
 	journals := map[fsview.Node]string{}
-	c.journals = journals
 	for _, change := range changes {
 		if change.IsExecuted = c.testExecution(change.CallIndex); len(change.Entries) == 1 {
 			journals[change.Entries[0].Node] = c.getEntryJournal(change.Entries[0])

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/change"
-	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -17,13 +16,11 @@ type history struct {
 	writtenEnds         map[uint64][]int64
 	creationDirectories map[uint64]uint64
 	truncateOrders      map[uint64]change.TruncateOrder
-	layouts             map[uint64]changelog.Layout
 }
 
 func newHistory(recorded *trace.Trace) *history {
 	h := &history{sectorSize: trace.PageSize, writtenEnds: map[uint64][]int64{}, creationDirectories: map[uint64]uint64{}}
 	h.guarantees, h.truncateOrders = recorded.System.Guarantees, map[uint64]change.TruncateOrder{}
-	h.layouts = map[uint64]changelog.Layout{}
 	for _, server := range recorded.Servers {
 		h.sectorSize = min(h.sectorSize, int64(server.SectorSize))
 	}
@@ -32,7 +29,6 @@ func newHistory(recorded *trace.Trace) *history {
 		if call.Created {
 			h.creationDirectories[call.FileID] = call.DirectoryID
 			h.truncateOrders[call.FileID] = change.NewTruncateOrder(call, h.guarantees)
-			h.layouts[call.FileID] = changelog.Layout{StripeCount: int64(len(call.StripeServers)), StripeSize: call.StripeSize}
 		}
 		if call.Name != "write" && call.Name != "truncate" {
 			continue

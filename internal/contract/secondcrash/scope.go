@@ -94,7 +94,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		e.addResult(result, s.assumption)
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
 		e.crash.pathChanges = append(e.crash.pathChanges, c.pathChanges...)
-		if e.crash.explorations = append(e.crash.explorations, c); c.placed != nil {
+		if c.placed != nil {
 			e.crash.placed = c.placed
 		}
 	}

@@ -27,9 +27,6 @@ type Entry struct {
 // Call describes a call of restart. A rename leads from OldPath to Path. Offset is empty unless a write has a constant one.
 type Call struct{ Name, OldPath, Path, Offset string }
 
-// Layout says that the ranges of StripeSize bytes of a file belong to StripeCount stripes in turn.
-type Layout struct{ StripeCount, StripeSize int64 }
-
 // Change is one effect of a call of restart. In each first crash, the changes whose Selector holds are in program order.
 type Change struct {
 	Kind Kind
@@ -44,10 +41,6 @@ type Change struct {
 	Object fsview.Node
 	// SizeIndex numbers the Size changes of one write.
 	SizeIndex int64
-	// FirstSector and EndSector bound the sectors of the Data change of a write, and are 0 for all other changes.
-	FirstSector, EndSector int64
-	// Layout is nil unless the script's restart has created the file of a Data change with constant arguments. An omitted one is 0.
-	Layout *Layout
 	// Entries are set atomically by Name. A rename has two, the destination first.
 	Entries []Entry
 	// Ancestors are the directories on the path to the destination of a rename.

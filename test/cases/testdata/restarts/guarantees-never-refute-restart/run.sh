@@ -1,5 +1,6 @@
 #!/bin/bash
 # Bug: The declared guarantees of servers never refute a loss of `restart`: a correct script is UNKNOWN
+# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)

@@ -1,0 +1,10 @@
+# Two placements of `restart` are never recorded, and a partial truncate is never refuted
+
+- **Found by:** the independent test of restarts at 2440e3f7. 76ef93c has the same verdicts. The causes come from reading the code.
+- **Fix:** none was tried; the three bugs are open, and their cases are expected to fail.
+
+| case in `restarts` | symptom | cause |
+| --- | --- | --- |
+| `different-stripes-are-unknown` | A `restart` that writes stripe 1 of one file and then stripe 0 of another is `UNKNOWN` on `ext4-journal`. The same calls in `run` are `FAILED`. | `classIndex.addRestart` locates a write by its file, without its stripe. The files already start on different servers, so no other placement is recorded. |
+| `new-directory-apart-from-two-is-unknown` | A failure that needs two old directories on one metadata server, and one that `restart` makes on the other, is `UNKNOWN`. In `run` it is `FAILED`. | `classIndex.addRestart` drops each change in a directory that `restart` has made, so no constraint puts the old directories together. |
+| `truncate-of-two-sectors-is-unknown` | A correct `run` or `restart` that truncates two sectors of one stripe is `UNKNOWN` if its check rejects a file with only the first one cleared. | `OrdersTruncate` permits that state in the contract graph. stripefs trims a chunk atomically, but declares no such guarantee. |

@@ -1,0 +1,13 @@
+def setup(io):
+    io.mkdir("/p")
+    io.mkdir("/q")
+
+def run(io, rank):
+    io.create("/x")
+
+def restart(io):
+    if io.exists("/p/new/last") and not io.exists("/p/first"):
+        fail("the last file exists without the earlier ones")
+    io.attempt(io.mkdir, "/p/new")
+    io.create("/p/first")
+    io.create("/p/new/last")

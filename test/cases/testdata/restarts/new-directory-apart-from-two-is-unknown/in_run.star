@@ -1,0 +1,13 @@
+def setup(io):
+    io.mkdir("/p")
+    io.mkdir("/q")
+
+def run(io, rank):
+    io.attempt(io.mkdir, "/p/new")
+    io.create("/p/first")
+    io.create("/q/second")
+    io.create("/p/new/last")
+
+def check(io):
+    if io.exists("/p/new/last") and not io.exists("/p/first") and not io.exists("/q/second"):
+        fail("the last file exists without the earlier ones")
