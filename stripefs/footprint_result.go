@@ -34,7 +34,7 @@ func ExtractResult(message wire.Request, reply []byte) []byte {
 	return encodeValue(&out)
 }
 
-// clearNumbers zeroes value if it is a number or a time, and such fields and elements of a struct or an array.
+// clearNumbers zeroes value if it is a number or a time, and such parts of a struct, an array, a pointer or a map. A slice can be data.
 func clearNumbers(value reflect.Value) {
 	switch {
 	case !value.CanSet():
@@ -47,6 +47,15 @@ func clearNumbers(value reflect.Value) {
 	case value.Kind() == reflect.Array:
 		for index := range value.Len() {
 			clearNumbers(value.Index(index))
+		}
+	case value.Kind() == reflect.Pointer && !value.IsNil():
+		clearNumbers(value.Elem())
+	case value.Kind() == reflect.Map:
+		for _, key := range value.MapKeys() {
+			element := reflect.New(value.Type().Elem()).Elem()
+			element.Set(value.MapIndex(key))
+			clearNumbers(element)
+			value.SetMapIndex(key, element)
 		}
 	}
 }

@@ -145,3 +145,15 @@ func TestMirrorBugsAreFoundInLongerFiles(t *testing.T) {
 		})
 	}
 }
+
+// On posix, a server syncs the whole chunk for a range, which the design must not do under the lock of that chunk.
+func TestMirrorSyncsARangeWithoutADeadlock(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	designs := ListDesigns()
+	mirror := designs[slices.IndexFunc(designs, func(design Design) bool { return design.Name == "mirror" })]
+	const scriptPath = "../../internal/input/suite/killed_ranks/hole-after-a-write.star"
+	if result := runCheck(t, mutants.Mutant{Edits: mirror.Edits}, "--model", "posix", scriptPath)[0]; len(result.Findings) > 0 || !result.IsFullyEvaluated() {
+		t.Errorf("the design is %s with the findings %+v, expected a pass", result.GetVerdict(), result.Findings)
+	}
+}

@@ -92,6 +92,11 @@ func TestFootprintAuditComparesResultsAndRanges(t *testing.T) {
 			edits: addResponseField("Count int\nLoad struct{ Average float64 }", `out.Count, out.Load.Average = requestCount, float64(requestCount)`, ""),
 		},
 		{
+			name: "statistics-in-a-map-and-a-pointer", script: independentRanksScript,
+			edits: addResponseField("Counts map[string]int\nTotal *struct{ Count int }",
+				`out.Counts, out.Total = map[string]int{"requests": requestCount}, &struct{ Count int }{requestCount}`, ""),
+		},
+		{
 			name: "names-in-a-new-field", script: listingRaceScript, title: "check",
 			edits: slices.Concat(narrowListingEdits, addResponseField("Listing []string", `out.Listing, out.Names = out.Names, nil`, `out.Names = out.Listing`)),
 		},

@@ -73,6 +73,9 @@ func (s *storageServer) startMirror() error {
 }
 
 func (s *storageServer) handleRequest(in *request, out *response) error {
+	if in.Operation == opSyncRange { // A replica is clean only as a whole.
+		in.Operation = opSyncChunk
+	}
 	switch {
 	case in.IsForReplica:
 		return s.handleReplicaRequest(in, out)
