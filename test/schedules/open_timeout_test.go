@@ -254,3 +254,15 @@ def run(io, rank):
 		})
 	}
 }
+
+// In each script of testdata/two_last_tests, only the limit of the wait causes the error.
+func TestWaitWithTwoLastTestsIsNoFinding(t *testing.T) {
+	t.Parallel()
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/two_last_tests/*.star"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
+			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if two or more last tests follow it", violation)
+		})
+	}
+}
