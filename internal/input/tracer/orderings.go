@@ -51,8 +51,12 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	t := &orderingTest{recording: r, journal: baseline.Journal, deadline: time.Now().Add(r.Timeout)}
 	t.setBaseline(baseline)
 	if err := t.runPlans(ctx); err != nil {
-		r.executions = r.executions[:1]
-		r.addBound(observedSchedule)
+		// The executions that were added before err are complete runs, so their findings remain valid.
+		if len(r.executions) == 1 {
+			r.addBound(observedSchedule)
+		} else {
+			r.addBound(fmt.Sprintf("only %d observed schedules", len(r.executions)))
+		}
 		r.addUntestedOrderings(fmt.Sprint("the program cannot be repeated in the sandbox: ", err), 0)
 		return
 	}
@@ -389,7 +393,8 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 	// After the deadline nothing is held, so the program should soon end.
 	const gracePeriod = 30 * time.Second
 	steps := t.baseline.Steps
-	endTime := t.deadline.Add(gracePeriod + 2*steps[len(steps)-1].EndTime)
+	// The control run can start long after t.deadline, when a hung rerun has used up gracePeriod.
+	endTime := time.Now().Add(max(time.Until(t.deadline), 0) + gracePeriod + 2*steps[len(steps)-1].EndTime)
 	ctx, cancel := context.WithDeadlineCause(ctx, endTime, errors.New("it did not end after --rerun-timeout"))
 	defer cancel()
 	rerun := capture.Rerun{Plan: plan, Baseline: steps, Journal: t.journal}
