@@ -56,17 +56,15 @@ type OperationIndex struct {
 	isScript                bool
 	// barrierCounts has the number of barriers that the rank of a call has passed. Only those order the ranks of a script.
 	barrierCounts map[*trace.Call]int
-	// publishedPaths memoizes side.getPublishedPath, and renameEvents has the ascending events that rename or unlink each path.
+	// publishedPaths memoizes side.getPublishedPath, and renameEvents has the ascending events that rename each path.
 	publishedPaths map[pathGeneration]string
 	renameEvents   map[string][]int32
 }
 
-// pathGeneration identifies a file by its path and server, and by the number of earlier renames and unlinks of that path and its
-// ancestors. A client call also has a fileID.
+// pathGeneration identifies a file by its path and server, and by the number of earlier renames of that path and its ancestors.
 type pathGeneration struct {
 	path, server string
 	renameCount  int
-	fileID       uint64
 }
 
 // NewOperationIndex takes time linear in the size of g.
@@ -79,12 +77,6 @@ func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 	}
 	for _, entry := range listRenames(t) {
 		x.renameEvents[entry.oldPath] = append(x.renameEvents[entry.oldPath], entry.event)
-	}
-	for index := range t.Events {
-		if event := &t.Events[index]; event.Op == trace.Unlink && len(t.Calls) == 0 {
-			position, _ := slices.BinarySearch(x.renameEvents[event.Path], int32(index))
-			x.renameEvents[event.Path] = slices.Insert(x.renameEvents[event.Path], position, int32(index))
-		}
 	}
 	x.barrierCounts = map[*trace.Call]int{}
 	passedCounts := map[int32]int{}
@@ -226,9 +218,6 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 		description.Path = getStableLabel(getMarkText(s.Path, s.event.Data))
 	default:
 		key := pathGeneration{path: cmp.Or(s.getNewPath(), s.Path), server: s.Server}
-		if s.call != nil {
-			key.fileID = s.call.FileID
-		}
 		for name := key.path; name != path.Dir(name); name = path.Dir(name) {
 			count, _ := slices.BinarySearch(x.renameEvents[name], s.Event)
 			key.renameCount += count

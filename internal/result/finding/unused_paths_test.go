@@ -76,6 +76,7 @@ func TestUnusedPathsAreThoseThatTheCheckCanLookFor(t *testing.T) {
 		{hasStep, "create /step, write /step 1, write /step 2", "create /step, write /step 2, write /step 1", ""},
 		{hasStep, firstStep + "rename /b /step", "create /step, write /step 1", ""},
 		{isDone, "create /status, write /status done, write /status " + padding, "create /status, write /status done" + padding, ""},
+		{isDone, writesDone + "/status, create /b, write /b idle, rename /b /status", writesDone + "/state, create /b, write /b idle, rename /b /status", "/status"},
 		{`not io.exists("/dirty")`, "setup create /dirty, unlink /dirty", "setup create /dirty, create /clean", "/dirty"},
 		{`io.exists("/out/done")`, "mkdir /out, create /out/done", "setup mkdir /out, create /out/done", ""},
 	} {
