@@ -148,8 +148,8 @@ func init() {
 		writeText(requireValue(unix.ParseUnixRights(&requireValue(unix.ParseSocketControlMessage(control))[0]))[0], "x")
 	}
 	scenarios["exec"] = func() {
-		requireSuccess(unix.Dup2(openDescriptor("a/f", 0), 7))
-		go func() { requireSuccess(unix.Exec("/bin/sh", []string{"sh", "-c", "printf x >&7"}, os.Environ())) }()
+		requireSuccess(unix.Dup2(openDescriptor("a/f", 0), 9)) // The runtime can have 3 to 6, and Dup2 refuses equal descriptors.
+		go func() { requireSuccess(unix.Exec("/bin/sh", []string{"sh", "-c", "printf x >&9"}, os.Environ())) }()
 		select {}
 	}
 }
