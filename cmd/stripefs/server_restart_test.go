@@ -128,10 +128,13 @@ func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
 
 func TestRankOfEarlierJobIsRefusedAfterRecovery(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, t.TempDir())
+	cluster, isConnected := startCluster(t, t.TempDir()), make(chan struct{})
 	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) (err error) {
 		session := stripefs.NewSession(rank)
-		if rank.GetIndex() == 0 {
+		if rank.GetIndex() == 1 {
+			close(isConnected)
+		} else {
+			<-isConnected // A rank that starts while the servers are dead cannot connect.
 			err = session.Mkdir("/unsynced")
 			cluster.killServers()
 			runStripefs(t, "recover", cluster.directory)
