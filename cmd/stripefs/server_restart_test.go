@@ -110,13 +110,16 @@ func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
 	reader, _ := cluster.connectClient()
 	requireNoError(t, compareContent(t, reader, file, oldData))
 
+	isConnected := make(chan struct{})
 	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
 		session := stripefs.NewSession(rank)
 		if rank.GetIndex() == 0 {
+			<-isConnected // A rank that starts while a server is dead cannot connect.
 			err := session.GetClient().Write(file, oldData, 0)
 			cluster.restartServer(storage3, func() {})
 			return errors.Join(err, session.Barrier())
 		}
+		close(isConnected)
 		barrierErr := session.Barrier()
 		_, err := session.GetClient().ReadAll(file, 0, -1)
 		return errors.Join(barrierErr, err)
