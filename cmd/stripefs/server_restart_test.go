@@ -25,9 +25,20 @@ func (c *processCluster) findLocalPath(pattern string) string {
 	return paths[0]
 }
 
+// runConnectedRanks calls run on two ranks after both have connected, because a rank that dials a dead server ends the job.
+// Unlike the barrier of a session, the gather passes no boot verifiers between the ranks.
+func (c *processCluster) runConnectedRanks(run func(record.Rank) error) error {
+	return record.RunUntraced(c.t.Context(), clusterKey, c.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
+		if _, err := rank.AllGather("connected", nil); err != nil {
+			return err
+		}
+		return run(rank)
+	}})
+}
+
 // saveSteps runs a job of two ranks. Rank 0 calls beforeStep.
 func (c *processCluster) saveSteps(first, last int64, beforeStep func(step int64)) {
-	requireNoError(c.t, record.RunUntraced(c.t.Context(), clusterKey, c.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) (err error) {
+	requireNoError(c.t, c.runConnectedRanks(func(rank record.Rank) (err error) {
 		session := stripefs.NewSession(rank)
 		options := checkpoint.Options{Directory: "/checkpoints", Layout: checkpoint.FilePerRank, Keep: 3}
 		for options.Step = first; options.Step <= last && err == nil; options.Step++ {
@@ -37,7 +48,7 @@ func (c *processCluster) saveSteps(first, last int64, beforeStep func(step int64
 			err = checkpoint.Save(session, fmt.Append(bytes.Clone(oldData), options.Step), options)
 		}
 		return err
-	}}))
+	}))
 	client, _ := c.connectClient()
 	if step, data, err := checkpoint.Restore(client, "/checkpoints", 1); err != nil || string(data) != fmt.Sprint(string(oldData), last) {
 		c.t.Errorf("Restore returned %+v, %d bytes and %v, expected the data of step %d", step, len(data), err, last)
@@ -110,20 +121,17 @@ func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
 	reader, _ := cluster.connectClient()
 	requireNoError(t, compareContent(t, reader, file, oldData))
 
-	isConnected := make(chan struct{})
-	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
+	err := cluster.runConnectedRanks(func(rank record.Rank) error {
 		session := stripefs.NewSession(rank)
 		if rank.GetIndex() == 0 {
-			<-isConnected // A rank that starts while a server is dead cannot connect.
 			err := session.GetClient().Write(file, oldData, 0)
 			cluster.restartServer(storage3, func() {})
 			return errors.Join(err, session.Barrier())
 		}
-		close(isConnected)
 		barrierErr := session.Barrier()
 		_, err := session.GetClient().ReadAll(file, 0, -1)
 		return errors.Join(barrierErr, err)
-	}})
+	})
 	if !errors.Is(err, syscall.EIO) {
 		t.Errorf("the first request of rank 1 returned %v, expected EIO", err)
 	}
@@ -131,13 +139,10 @@ func TestOnlyJobFromBeforeTheLossFailsToReadIt(t *testing.T) {
 
 func TestRankOfEarlierJobIsRefusedAfterRecovery(t *testing.T) {
 	t.Parallel()
-	cluster, isConnected := startCluster(t, t.TempDir()), make(chan struct{})
-	err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) (err error) {
+	cluster := startCluster(t, t.TempDir())
+	err := cluster.runConnectedRanks(func(rank record.Rank) (err error) {
 		session := stripefs.NewSession(rank)
-		if rank.GetIndex() == 1 {
-			close(isConnected)
-		} else {
-			<-isConnected // A rank that starts while the servers are dead cannot connect.
+		if rank.GetIndex() == 0 {
 			err = session.Mkdir("/unsynced")
 			cluster.killServers()
 			runStripefs(t, "recover", cluster.directory)
@@ -154,7 +159,7 @@ func TestRankOfEarlierJobIsRefusedAfterRecovery(t *testing.T) {
 			err = session.SyncDirectory("/")
 		}
 		return err
-	}})
+	})
 	if !errors.Is(err, syscall.ESHUTDOWN) {
 		t.Errorf("the first call of rank 1 returned %v, expected ESHUTDOWN", err)
 	}
