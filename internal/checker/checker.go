@@ -92,6 +92,8 @@ type Runner struct {
 	hasSurroundings  bool
 	// untestedVariables holds their names until rejectEffectiveVariables has run.
 	untestedVariables []string
+	// effectiveVariable is empty, or names a variable that the sandbox lacks, and whose value has changed what the checker does.
+	effectiveVariable string
 	// startCopy starts another runner of the checker, with further variables.
 	startCopy func(variables ...string) (*Runner, error)
 	// isPython, newestTrials and finalFiles back mayHideDamage.

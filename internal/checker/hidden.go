@@ -15,14 +15,23 @@ type confinedLauncher interface {
 	HidesPath(absolutePath string) bool
 }
 
+// hiddenPathError is a job.ErrMissingProgram for a path that the sandbox hides.
+type hiddenPathError struct{ path, output string }
+
+func (e *hiddenPathError) Error() string {
+	const format = "%v: it uses %s, which is outside its sandbox; --sandbox-read PATH lets it read a path: %s"
+	return fmt.Sprintf(format, job.ErrMissingProgram, e.path, e.output)
+}
+
+func (e *hiddenPathError) Unwrap() error { return job.ErrMissingProgram }
+
 // rejectHiddenPaths returns an error if the checker has missed a file that only the sandbox hides. Whatever its
 // exit status, such a run is no verdict on the image.
 func (r *Runner) rejectHiddenPaths(missingPaths []observer.MissingPath, output string) error {
 	confined, isConfined := r.launcher.(confinedLauncher)
 	for _, missing := range missingPaths {
 		if isConfined && confined.HidesPath(missing.Path) && !isOptionalPath(missing) {
-			return fmt.Errorf("%w: it uses %s, which is outside its sandbox; --sandbox-read PATH lets it read a path: %s",
-				job.ErrMissingProgram, missing.Path, output)
+			return &hiddenPathError{missing.Path, output}
 		}
 	}
 	return nil

@@ -24,10 +24,23 @@ func (r Reference) buildState(isFinal bool) (files *image.Image, output []byte) 
 	if r.Graph == nil {
 		return nil, nil
 	}
-	pair := r.Graph.NewSet()
-	for node := persistence.Node(0); isFinal && int(node) < r.Graph.GetNodeCount(); node++ {
-		pair.Add(node)
+	states := r.listUncrashedStates()
+	if isFinal {
+		return r.buildImage(states[1])
 	}
+	return r.buildImage(states[0])
+}
+
+// listUncrashedStates returns the initial and the final pair.
+func (r Reference) listUncrashedStates() []persistence.Set {
+	final := r.Graph.NewSet()
+	for node := range persistence.Node(r.Graph.GetNodeCount()) {
+		final.Add(node)
+	}
+	return []persistence.Set{r.Graph.NewSet(), final}
+}
+
+func (r Reference) buildImage(pair persistence.Set) (files *image.Image, output []byte) {
 	return r.BuildFiles(pair), AppendOutput(nil, r.Graph, ListMarks(r.Graph), pair)
 }
 

@@ -18,15 +18,16 @@ import (
 // SurroundingsFile is the key in trace.Workload.Files of the result of DescribeSurroundings.
 const SurroundingsFile = ".crashcut-surroundings"
 
-// variablePrefix precedes the name of an environment variable in that list.
-const variablePrefix = "$"
+// These precede the name of an environment variable in that list: one that the checker names and DescribeVariables could not
+// test, and one whose value changes what the checker does.
+const untestedPrefix, effectivePrefix = "$", "!"
 
 // generatedNamePattern matches the outputs of crashcut, and the metadata that Python reads in each directory of sys.path.
 var generatedNamePattern = regexp.MustCompile(`\.(trace|witness|egg-info|dist-info)$`)
 
 // DescribeSurroundings lists what the checker at checkerPath, whose content is program, would find if the user ran it, but
-// not in the sandbox: the names in its directory, and those that it mentions among the names in the ancestors of that, in the
-// working directory and in the environment. It has no contents and no values.
+// not in the sandbox: the names in its directory, and those that it mentions among the names in the ancestors of that, and in the
+// working directory. It has no contents.
 func DescribeSurroundings(checkerPath string, program []byte) ([]byte, error) {
 	absolutePath, err := filepath.Abs(checkerPath)
 	if err != nil {
@@ -60,11 +61,6 @@ func DescribeSurroundings(checkerPath string, program []byte) ([]byte, error) {
 		}
 	}
 	addDirectory(observer.WorkingDirectoryLocation, ".")
-	for _, entry := range os.Environ() {
-		if name, value, _ := strings.Cut(entry, "="); readsVariable(program, name, value) {
-			entries = append(entries, variablePrefix+name)
-		}
-	}
 	if slices.Sort(entries); err != nil {
 		return nil, fmt.Errorf("list the files near the checker: %w", err)
 	}
@@ -77,11 +73,10 @@ func mentionsName(program []byte, fileName string) bool {
 	return bytes.Contains(program, []byte(fileName)) || extension != "" && bytes.Contains(program, []byte("*"+extension))
 }
 
-// readsVariable reports whether program is a script that refers to the variable name, and does not assign it. A reference
+// readsVariable reports whether program is a script that refers to the variable name. A reference
 // whose default equals value does not count, and neither do the variables that the shell sets itself.
 func readsVariable(program []byte, name, value string) bool {
-	if name == "PWD" || name == "_" || !bytes.HasPrefix(program, []byte("#!")) ||
-		!bytes.Contains(program, []byte(name)) || bytes.Contains(program, []byte(name+"=")) {
+	if name == "PWD" || name == "_" || !bytes.HasPrefix(program, []byte("#!")) || !bytes.Contains(program, []byte(name)) {
 		return false
 	}
 	for _, format := range []string{"${%s:-%s}", "${%s-%s}", "${%s:=%s}", `.get("%s", "%s")`, ".get('%s', '%s')"} {
@@ -102,11 +97,17 @@ func (r *Runner) installSurroundings() error {
 		return nil
 	}
 	for _, entry := range invocation.DecodeList(encoded) {
-		name, isVariable := strings.CutPrefix(entry, variablePrefix)
-		if isVariable && !slices.ContainsFunc(r.server.Env, func(variable string) bool { return strings.HasPrefix(variable, name+"=") }) {
+		if name, isEffective := strings.CutPrefix(entry, effectivePrefix); isEffective && !hasVariable(r.server.Env, name) {
+			r.effectiveVariable = name
+		}
+		if name, isUntested := strings.CutPrefix(entry, untestedPrefix); isUntested && !hasVariable(r.server.Env, name) {
 			r.missingVariables = append(r.missingVariables, observer.Search{Name: describeVariable(name)})
 			r.untestedVariables = append(r.untestedVariables, name)
 		}
 	}
 	return r.directory.WriteFile(observer.SurroundingsPath, encoded, 0o400)
+}
+
+func hasVariable(environment []string, name string) bool {
+	return slices.ContainsFunc(environment, func(variable string) bool { return strings.HasPrefix(variable, name+"=") })
 }

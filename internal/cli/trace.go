@@ -12,6 +12,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/checker"
+	"lakemoor.example/crashcut/internal/checker/readset"
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/tracer"
@@ -71,6 +72,20 @@ func (f *checkerFlags) readChecker(ctx context.Context) ([]byte, trace.Workload,
 	return loaded.Source.Files[loaded.Source.Main], loaded.Source, nil
 }
 
+// addCheckerVariables completes the surroundings in source, a result of readChecker, unless that is a script.
+func addCheckerVariables(ctx context.Context, program []byte, source trace.Workload, baseline *trace.Trace) error {
+	if source.Main != "" {
+		return nil
+	}
+	withChecker := *baseline
+	withChecker.Checker, withChecker.Workload = program, source
+	graph, states, err := readset.SampleDamagedStates(withChecker)
+	if err == nil {
+		source.Files[checker.SurroundingsFile], err = checker.DescribeVariables(ctx, graph, states, os.Environ())
+	}
+	return err
+}
+
 // writeTrace stores the trace that produce returns, with the checker. It validates the flags first.
 func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*trace.Trace, error)) error {
 	program, source, err := f.readChecker(command.Context())
@@ -79,6 +94,9 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	}
 	executions, err := produce()
 	if err != nil {
+		return err
+	}
+	if err := addCheckerVariables(command.Context(), program, source, executions[0]); err != nil {
 		return err
 	}
 	for _, t := range executions {
@@ -104,7 +122,11 @@ func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options tracer.O
 	if err != nil {
 		return err
 	}
-	if request.Histories, err = tracer.RecordHistory(ctx, options); err != nil {
+	var baseline *trace.Trace
+	if request.Histories, baseline, err = tracer.RecordHistory(ctx, options); err != nil {
+		return err
+	}
+	if err := addCheckerVariables(ctx, request.Checker, request.Script, baseline); err != nil {
 		return err
 	}
 	client, err := protocol.StartTarget(ctx, target, target.Path)

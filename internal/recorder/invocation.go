@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -222,7 +223,7 @@ func validateEnvironment(programPath string, declared []string) error {
 		return fmt.Errorf("read the string constants of %s: %w", programPath, err)
 	}
 	ownNames := listVariableNames(ownConstants, recorder)
-	if !ownConstants["PWD"] && !linksFunction(program, "os.ExpandEnv") {
+	if !ownConstants["PWD"] && !linksFunction(program, "os.Expand") {
 		delete(ownNames, "PWD") // Each shell exports it, and help texts mention it.
 	}
 	delete(ownNames, "_") // The shell sets it to the path of the command.
@@ -246,6 +247,9 @@ func linksFunction(program []byte, functionName string) bool {
 	return bytes.Contains(program, fmt.Appendf(nil, "\x00%s\x00", functionName))
 }
 
+// variableReferencePattern matches what os.Expand replaces. A call of that function would link it into every program.
+var variableReferencePattern = regexp.MustCompile(`\$(?:\{([^}]+)\}|(\w+))`)
+
 // listVariableNames returns constants, and the names that os.Expand finds in them. A constant can extend into its neighbors, such
 // as a message of the standard library, so a reference that the recorder has too does not count.
 func listVariableNames(constants map[string]bool, recorder []byte) map[string]bool {
@@ -254,12 +258,12 @@ func listVariableNames(constants map[string]bool, recorder []byte) map[string]bo
 		if !utf8.ValidString(constant) {
 			continue
 		}
-		os.Expand(constant, func(name string) string {
+		for _, match := range variableReferencePattern.FindAllStringSubmatch(constant, -1) {
+			name := match[1] + match[2]
 			if _, isSet := os.LookupEnv(name); isSet && !names[name] && !bytes.Contains(recorder, []byte("$"+name+" ")) {
 				names[name] = true
 			}
-			return ""
-		})
+		}
 	}
 	return names
 }

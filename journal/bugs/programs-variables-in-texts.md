@@ -8,7 +8,7 @@
 | `tracing/checker-passes-without-its-variable` | a missing variable counted only if the checker failed both reference states | the checker runs on those with and without `NAME=1`. Another status or other accessed files give no verdict |
 
 - **Why an experiment:** refusing each named variable would hit `$USER` in the path of a log, and `$DEBUG` before `set -x`. Neither changes what is judged.
-- **Still open:** a checker that acts only on another value (`tracing/checker-passes-without-one-value-of-its-variable`). A trace stores no values, which may be secrets.
+- **Other values:** see [the comparison with the real values](tracing-probe-of-variables.md).
 - **Cost:** each runner of a checker that names variables of the user makes two runs, and two more per variable. A debugging flag that makes it read more files
   must be unset for `trace`.
 - **Test:** the cases, `TestGoProgramNamesShortVariables` and `TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas`.

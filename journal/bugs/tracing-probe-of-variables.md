@@ -1,4 +1,4 @@
-# The tests of variables refused correct inputs, and miss three kinds of checker
+# The tests of variables refused correct inputs, and missed three kinds of checker
 
 - **Found by:** the independent test of the tracer at 145b4bf2. The refusals are regressions of 422ebdfe.
 
@@ -12,10 +12,18 @@
   Removing the probe would let a checker with an empty list of required files pass every state.
 - **Test:** `TestCheckerHasNoVerdictOnlyWithoutWhatTheUserHas`, and the case `programs/help-text-with-pwd-is-refused`.
 
-## Still open
+## A comparison with the real values replaces the probe
 
-`tracing/checker-passes-without-an-assigned-or-strict-variable` is expected to fail, as it would at dda5e7df and 76ef93c. No fix was tried.
+The probe with the value `1` passed a checker that has `NAME=` anywhere, acts on one value, is compiled, or only tightens the test of a damaged file. It refused
+`os.getenv("NAME", "VALUE")` and `mktemp -u`.
 
-- `readsVariable` ignores a name if `NAME=` occurs anywhere. Without that rule, `LD_LIBRARY_PATH=$LD_LIBRARY_PATH:/opt/lib` would need an exemption of its own.
-- The probe runs only on the initial and the final files, on which a stricter test passes too.
-- If a checker changes its image, the probe does not compare its lookups of absent files.
+- **Cause:** the text of the checker selected the variables, and the probe had neither their values nor damaged files.
+- **Fix:** `trace` and `import` run the checker with and without all variables that the sandbox lacks. The states are the first probes of the run without its
+  syncs, on the model `unordered`. A difference that repeats three times is bisected to a variable, and the trace stores its name. Only paths that the program has
+  used are compared, because any other is absent from all states. The accesses of a failed run are not, because they cannot hide damage.
+- **The probe remains** for a checker that cannot run or passes no state, and for a variable with which it fails whatever the image holds, such as the path of a log.
+- **`$PWD` through `os.Expand`** was missed because the recorder's own call linked that function into every program. It now uses a pattern.
+- **Cost:** up to 48 runs of the checker for each trace, or 512 if a script names a variable: 0.3 s for a small shell checker, and several seconds for one that imports h5py.
+- **Format:** the list of surroundings has the new entries `!NAME`.
+- **Test:** `TestCheckerHasNoVerdictOnlyWithoutAVariableThatItNeeds`, and the cases `tracing/checker-passes-without-*`.
+- **Still open:** `tracing/variable-matters-only-outside-the-sample`. Comparing each run of `check` would need the values on the workers.

@@ -36,7 +36,8 @@ func recordHistories(t *testing.T, program string) ([]*sdktrace.History, error) 
 	t.Helper()
 	options := prepareOptions(t, ": >a/f", getPythonCommand(t, pythonPrelude+program)...)
 	options.Servers = options.Servers[:1]
-	return RecordHistory(t.Context(), options)
+	histories, _, err := RecordHistory(t.Context(), options)
+	return histories, err
 }
 
 // describeSchedules returns the distinct sequences of the calls that change or sync something. A sync that the next

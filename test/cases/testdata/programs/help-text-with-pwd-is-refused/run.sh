@@ -14,4 +14,5 @@ record_program() {
 	crashcut record --output job.trace -- ./program </dev/null
 }
 record_program flag 'flag.String("log", "", "a log file, such as $PWD/model.log")' || exit 1
-record_program os 'os.ExpandEnv("$PWD/model.log")' 2>&1 | grep 'the environment variable PWD,'
+record_program os 'os.ExpandEnv("$PWD/model.log")' 2>&1 | grep 'the environment variable PWD,' || exit 1
+record_program os 'os.Expand("$PWD/model.log", os.Getenv)' 2>&1 | grep 'the environment variable PWD,'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A checker must not pass a broken program without a variable that it assigns from itself or in a comment, or that
 # only tightens the test of a damaged file.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 export REQUIRED_FILES=f STRICT=1

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A checker that is strict only for one value of a variable of the user must not pass a broken program without it.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 export CHECK_LEVEL=strict
