@@ -24,7 +24,7 @@ test-all:
 	$(TEST) $(PACKAGES)
 
 test-cases:
-	$(TEST) ./test/cases -cases -parallel 12
+	$(TEST) ./test/cases -cases -parallel 16
 
 # Each build runs the quick suite, in about 100 core-minutes if it passes.
 test-missed-bugs:

@@ -1,7 +1,7 @@
 # The targets of .ci/run that need more than Go. SCIENCE is the prefix of the programs from conda-forge.
 DEBIAN_PACKAGES = strace sqlite3 git sed e2fsprogs xfsprogs btrfs-progs chromium iproute2 nftables patch
 
-.PHONY: install-debian install-science type-check test-programs test-examples
+.PHONY: install-debian install-science type-check test-mpi test-programs test-examples
 
 install-debian:
 	dpkg --status $(DEBIAN_PACKAGES) >/dev/null 2>&1 || { apt-get update -qq && \
@@ -15,8 +15,10 @@ type-check:
 	cd internal/result/web/assets && npx --yes --package typescript@7.1.2 tsc --project jsconfig.json
 
 # make test-all skips these tests, because it does not find their programs.
-test-programs:
+test-mpi:
 	PATH=$$PATH:$(SCIENCE)/bin $(TEST) -run MPI ./internal/input/tracer
+
+test-programs:
 	PATH=$$PATH:$(SCIENCE)/bin $(MAKE) test-cases
 
 test-examples: install-science
