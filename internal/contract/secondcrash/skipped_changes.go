@@ -2,8 +2,10 @@ package secondcrash
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -26,24 +28,42 @@ func (e *Evaluation) ListSkippedChanges(recorded *trace.Trace, passing *Evaluati
 	crashes := passing.ListChangingCrashes()
 	e.startSearch(searchStepsPerRun)
 	for _, repaired := range crashes {
-		isChanged := map[string]bool{}
-		for _, change := range passing.crash.pathChanges {
-			if !isChanged[change.Path] && e.Table.Evaluate(guard.Guard(change.Selector), repaired) {
-				isChanged[change.Path] = true
+		for _, paths := range passing.listPathGroups(repaired) {
+			isSelected, omissions := map[string]bool{}, []guard.Guard(nil)
+			for _, path := range paths {
+				isSelected[path], omissions = true, append(omissions, e.Table.Or(selectors[path]...).Not())
 			}
-		}
-		paths := slices.Sorted(maps.Keys(isChanged))
-		var omissions []guard.Guard
-		for _, path := range paths {
-			omissions = append(omissions, e.Table.Or(selectors[path]...).Not())
-		}
-		crash, answer := e.findPair([]guard.Guard{e.Table.Or(omissions...)}, e.testEqualPaths(recorded, repaired, isChanged))
-		if answer == guard.Satisfiable {
-			isOmitted := func(path string) bool { return !e.Table.Evaluate(e.Table.Or(selectors[path]...), crash) }
-			skipped = append(skipped, SkippedChange{crash, slices.DeleteFunc(paths, func(path string) bool { return !isOmitted(path) })})
+			crash, answer := e.findPair([]guard.Guard{e.Table.Or(omissions...)}, e.testEqualPaths(recorded, repaired, isSelected))
+			if answer != guard.Satisfiable {
+				continue
+			}
+			isMade := func(path string) bool { return e.Table.Evaluate(e.Table.Or(selectors[path]...), crash) }
+			added := SkippedChange{crash, slices.DeleteFunc(paths, isMade)}
+			if !slices.ContainsFunc(skipped, func(other SkippedChange) bool { return reflect.DeepEqual(other, added) }) {
+				skipped = append(skipped, added)
+			}
 		}
 	}
 	return skipped
+}
+
+// listPathGroups returns the paths that restart changes after crash, and then one path of each shape alone. A failing
+// crash cannot agree with crash on all paths if restart also changes the file whose damage fails the check.
+func (e *Evaluation) listPathGroups(crash persistence.Set) [][]string {
+	isChanged := map[string]bool{}
+	for _, change := range e.crash.pathChanges {
+		if !isChanged[change.Path] && e.Table.Evaluate(guard.Guard(change.Selector), crash) {
+			isChanged[change.Path] = true
+		}
+	}
+	paths := slices.Sorted(maps.Keys(isChanged))
+	groups, hasShape := [][]string{paths}, map[string]bool{}
+	for _, path := range paths {
+		if shape := numbered.GetShape(path); len(paths) > 1 && !hasShape[shape] {
+			groups, hasShape[shape] = append(groups, []string{path}), true
+		}
+	}
+	return groups
 }
 
 // testEqualPaths returns the crashes that agree with crash on the changes of the paths in isSelected, and of their files.

@@ -56,15 +56,9 @@ type OperationIndex struct {
 	isScript                bool
 	// barrierCounts has the number of barriers that the rank of a call has passed. Only those order the ranks of a script.
 	barrierCounts map[*trace.Call]int
-	// publishedPaths memoizes side.getPublishedPath, and renameEvents has the ascending events that rename each path.
-	publishedPaths map[pathGeneration]string
-	renameEvents   map[string][]int32
-}
-
-// pathGeneration identifies a file by its path and server, and by the number of earlier renames of that path and its ancestors.
-type pathGeneration struct {
-	path, server string
-	renameCount  int
+	// names is nil for a script. publishedPaths memoizes the stable pattern of the published path of an operation's event.
+	names          *nameHistory
+	publishedPaths map[int32]string
 }
 
 // NewOperationIndex takes time linear in the size of g.
@@ -72,11 +66,10 @@ func NewOperationIndex(g *persistence.Graph, layer task.Layer) *OperationIndex {
 	t := g.Trace
 	x := &OperationIndex{
 		graph: g, layer: layer, start: Operation{Kind: OperationKind{call: "start"}}, isScript: sourcetext.IsRecordingOfRun(t),
-		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[pathGeneration]string{},
-		renameEvents: map[string][]int32{},
+		changes: make([]*Operation, len(t.Events)), events: map[int32]*Operation{}, publishedPaths: map[int32]string{},
 	}
-	for _, entry := range listRenames(t) {
-		x.renameEvents[entry.oldPath] = append(x.renameEvents[entry.oldPath], entry.event)
+	if !x.isScript && layer != task.Filesystem {
+		x.names = newNameHistory(t)
 	}
 	x.barrierCounts = map[*trace.Call]int{}
 	passedCounts := map[int32]int{}
@@ -217,15 +210,10 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 	case s.Call == "mark":
 		description.Path = getStableLabel(getMarkText(s.Path, s.event.Data))
 	default:
-		key := pathGeneration{path: cmp.Or(s.getNewPath(), s.Path), server: s.Server}
-		for name := key.path; name != path.Dir(name); name = path.Dir(name) {
-			count, _ := slices.BinarySearch(x.renameEvents[name], s.Event)
-			key.renameCount += count
+		if x.publishedPaths[s.Event] == "" {
+			x.publishedPaths[s.Event] = GetStablePath(x.names.getPublishedPath(s))
 		}
-		if x.publishedPaths[key] == "" {
-			x.publishedPaths[key] = GetStablePath(s.getPublishedPath(x.graph.Trace))
-		}
-		if description.Path = x.publishedPaths[key]; s.call == nil && len(x.graph.Trace.Servers) > 1 { // Each server has its own paths.
+		if description.Path = x.publishedPaths[s.Event]; s.call == nil && len(x.graph.Trace.Servers) > 1 { // Each server has its own paths.
 			description.Server = assumption.EscapeLiteral(s.Server)
 		}
 	}

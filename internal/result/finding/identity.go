@@ -148,8 +148,9 @@ func identifyApplicationCause(g *persistence.Graph, o ordering, prefix []string)
 	}
 	if !hasSourceLine(t, s.call) {
 		// Without source lines, one side cannot tell two mistakes on one file apart, and base names stand for the code site.
+		names := newNameHistory(t)
 		hashPaths := func(convert func(string) string) string {
-			paths := []string{convert(o.first.getPublishedPath(t)), convert(o.second.getPublishedPath(t)) + o.getEarlyStructure()}
+			paths := []string{convert(names.getPublishedPath(o.first)), convert(names.getPublishedPath(o.second)) + o.getEarlyStructure()}
 			return hashFields(prefix, o.listFunctions(), paths)
 		}
 		getBasePattern := func(filePath string) string { return path.Base(GetPathPattern(filePath)) }
@@ -313,46 +314,4 @@ func listPathPatterns(t *trace.Trace, indexes []int, getPattern func(string) str
 func sortDistinct(values []string) []string {
 	slices.Sort(values)
 	return slices.DeleteFunc(slices.Compact(values), func(value string) bool { return value == "" })
-}
-
-// getFinalPath returns the side's path, or the path that its file is last renamed or linked to from there. A temporary name may be
-// random, or be reused for other files. A path that the program creates again after its last rename is no temporary name.
-func (s side) getFinalPath(t *trace.Trace) string {
-	if s.event == nil {
-		return ""
-	}
-	path := cmp.Or(s.getNewPath(), s.Path)
-	final, ownTarget, isReused := path, "", false
-	addUse := func(newPath string, isLater bool) {
-		final, isReused = cmp.Or(newPath, path), isReused || newPath == "" && ownTarget != ""
-		if isLater && !isReused {
-			ownTarget = newPath
-		}
-	}
-	if s.call != nil {
-		for _, call := range t.Calls {
-			if call.Path == path && (call.NewPath != "" || call.Created) {
-				addUse(call.NewPath, call.Begin >= s.call.Begin)
-			}
-		}
-	} else {
-		for _, event := range t.Events[s.Event:] {
-			if event.Process == s.event.Process && event.Path == path && (event.NewPath != "" || event.Op == trace.Create) {
-				addUse(event.NewPath, true)
-			}
-		}
-	}
-	if final == path {
-		return path
-	}
-	return cmp.Or(ownTarget, final)
-}
-
-// getPublishedPath is getFinalPath after the later renames of its directories, whose temporary names may be random too.
-func (s side) getPublishedPath(t *trace.Trace) string {
-	final := s.getFinalPath(t)
-	if !path.IsAbs(final) {
-		return final
-	}
-	return path.Join(listRenames(t).getFinalName(path.Dir(final), s.Event), path.Base(final))
 }

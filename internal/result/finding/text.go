@@ -17,7 +17,7 @@ func formatSubject(g *persistence.Graph, o ordering) string {
 	case s.event == nil || o.layer == task.Filesystem:
 		return ""
 	case o.layer == task.Application && s.Path != "":
-		return " (" + findConstantNames(g.Trace).getPattern(s.getFinalPath(g.Trace)) + ")"
+		return " (" + findConstantNames(g.Trace).getPattern(newNameHistory(g.Trace).getFinalPath(s)) + ")"
 	case o.libraryFunction != "":
 		return " (" + o.libraryFunction + ")"
 	case o.layer == task.Checkpoint && s.call != nil && s.call.Parent == trace.None && o.first.Function != "":

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: the rules of an unchanged traced program name a random backup, and accept no later run
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT
