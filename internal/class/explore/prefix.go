@@ -20,8 +20,10 @@ type Prefix struct {
 }
 
 // NewPrefix is FindClasses for the first phaseCount phases of program, which include its recovery. It defers no work.
-func NewPrefix(table *guard.Table, program task.Program, options Options, phaseCount int) (*Prefix, error) {
+// hasExecuted is Domain.HasExecuted, for all phases.
+func NewPrefix(table *guard.Table, program task.Program, options Options, phaseCount int, hasExecuted func(int32) bool) (*Prefix, error) {
 	x := newClassExplorer(table, program, options)
+	x.hasExecuted = hasExecuted
 	result, err := x.explorePhases(0, phaseCount)
 	return &Prefix{result, x, phaseCount, x.recovered, x.spawned}, err
 }

@@ -87,10 +87,7 @@ func (e *evaluator) logPathChange(path string) {
 	if e.restart.Crash == nil {
 		return
 	}
-	change := changelog.PathChange{Path: path, Selector: e.getSelector()}
-	if !e.restart.hasCrashed {
-		change.Site = e.describeCallStack()
-	}
+	change := changelog.PathChange{Path: path, Site: e.describeCallStack(), Selector: e.getSelector()}
 	e.call.Overlay.PathChanges = append(e.call.Overlay.PathChanges, change)
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/result/assumption"
@@ -111,7 +112,7 @@ func (e *evaluation) listRestartChanges(confirmer *confirm.Confirmer, suspect co
 	if !suspect.IsSecondCrash {
 		phases, _ := e.buildPhases(e.graph)
 		var err error
-		domain := e.graph.Table.Or(suspect.Guards...)
+		domain := explore.Domain{Condition: e.graph.Table.Or(suspect.Guards...)}
 		changes, err = secondcrash.EvaluateChanges(e.class.Trace, e.graph.Table, task.Program{Oracle: phases}, domain, e.selector.getRunBudget())
 		if err != nil {
 			return finding.FormatRestartChanges(secondcrash.AnyPath)

@@ -227,12 +227,12 @@ func listDistinct(messages []string) []string {
 }
 
 // refillQueue leaves the empty queue empty if the loop has ended.
-func (p *Progress) refillQueue(runBudget int64) {
+func (p *Progress) refillQueue(runBudget int64, isFixTrial bool) {
 	// A job that cannot pass has its verdict without one preemption. So has one whose schedules without any exceed twice
-	// the budget, since those with one are far more.
+	// the budget, since those with one are far more. A job with a finding can still be accepted, or pass --fail-on new.
 	bound := p.Search.GetBound()
 	hasVerdict := bound.PreemptionCount >= 1 || p.HasStorageFailure ||
-		len(p.Knowledge.Causes)+len(p.OpenItems)+len(p.Limits) > 0 ||
+		isFixTrial && len(p.Knowledge.Causes) > 0 || len(p.OpenItems)+len(p.Limits) > 0 ||
 		p.Search.IsDeepening && bound.PreemptionCount < 0 && p.Work/searchWorkPerRun/2 > runBudget
 	remainingRuns := runBudget - p.Work/searchWorkPerRun
 	// The last quarter of the budget goes to samples, unless the unbounded search may still end the job.

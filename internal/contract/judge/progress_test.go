@@ -30,7 +30,18 @@ func TestSearchThatEndsAfterAFindingProvesNoAbsence(t *testing.T) {
 func TestCostlyRoundEndsNearTheBudget(t *testing.T) {
 	const runBudget = 1000
 	progress := Progress{Search: schedule.NewSearch(0), Work: 800 * searchWorkPerRun, TaskCount: 7, HasStorageFailure: true}
-	if progress.refillQueue(runBudget); len(progress.Queue) != 2 {
+	if progress.refillQueue(runBudget, false); len(progress.Queue) != 2 {
 		t.Errorf("the round has %d tasks of 100 runs each, expected 2 for the remaining 200", len(progress.Queue))
+	}
+}
+
+func TestSearchContinuesAfterAFindingUntilItCoversOnePreemption(t *testing.T) {
+	const runBudget = 1000
+	for _, isFixTrial := range []bool{false, true} {
+		progress := Progress{Search: schedule.NewSearch(0), Work: (runBudget + 1) * searchWorkPerRun}
+		progress.Knowledge.Causes = []confirm.Cause{{}}
+		if progress.refillQueue(runBudget, isFixTrial); (len(progress.Queue) == 0) != isFixTrial {
+			t.Errorf("with isFixTrial = %t, the queue has %d tasks past the run budget", isFixTrial, len(progress.Queue))
+		}
 	}
 }

@@ -18,12 +18,7 @@ import (
 func replayWitness(
 	graph *persistence.Graph, builder *image.Builder, request protocol.ReplayRequest, program task.Program, hasExecuted func(int32) bool,
 ) (protocol.ReplayResult, error) {
-	getCut := func(crash persistence.Set) func(int32) bool {
-		if hasExecuted != nil {
-			return hasExecuted
-		}
-		return newCutPredicate(graph, crash)
-	}
+	getCut := newCutFunction(graph, hasExecuted)
 	result, err := replayImage(builder.Build(request.Set), request.Directory, program, getCut(request.Set))
 	oracle := listApplicationPhases(program.Oracle)
 	index := slices.IndexFunc(oracle, func(phase task.Phase) bool { return phase.HashFiles != nil })
@@ -56,6 +51,16 @@ func replayWitness(
 		}
 	})
 	return result, nil
+}
+
+// newCutFunction returns a function that gives hasExecuted, or if that is nil the cut of a crash of graph.
+func newCutFunction(graph *persistence.Graph, hasExecuted func(int32) bool) func(persistence.Set) func(int32) bool {
+	return func(crash persistence.Set) func(int32) bool {
+		if hasExecuted != nil {
+			return hasExecuted
+		}
+		return newCutPredicate(graph, crash)
+	}
 }
 
 // isDirectoryPath reports whether key, in the result of task.Phase.HashFiles, is that of a directory.

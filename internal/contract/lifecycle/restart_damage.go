@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -76,6 +77,20 @@ func selectRequiredDirectories(candidates []string, actual, expected map[string]
 	})
 }
 
+// damageSearch compares the failing crashes of one trace with passing ones, to find the files that the restart after them damages.
+type damageSearch struct {
+	graph   *persistence.Graph
+	builder *image.Builder
+	program task.Program
+	// passing and failing are guards of table.
+	table            *guard.Table
+	passing, failing guard.Guard
+	// hasExecuted is secondTrace.hasExecuted, or nil for the first crashes.
+	hasExecuted func(int32) bool
+	// owner receives the assumptions and the error.
+	owner *search
+}
+
 // addRestartDamage adds the assumptions for the paths that the script's restart changes or damages after the failing first crashes.
 // For the damage, it compares the witnesses of findings, and one crash for each change that restart makes after any of them,
 // with the latest failing crash that follows it, in which the check can require further files.
@@ -89,15 +104,16 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 	compared := slices.DeleteFunc(slices.Clone(acceptable), func(found report.Finding) bool {
 		return found.Crash == nil || found.Comparison == nil && found.Damage != restartFailedDamage
 	})
+	d := &damageSearch{graph: s.graph, builder: s.builder, program: s.program, table: s.table, passing: s.passing, failing: s.passing.Not(), owner: s}
 	for _, found := range compared {
 		witness, err := s.graph.DecodeCrash(*found.Crash)
 		if s.err = cmp.Or(s.err, err); s.err != nil {
 			return
 		}
 		if found.Comparison == nil {
-			s.compareWithLaterCrash(witness, []report.Finding{found})
+			d.compareWithLaterCrash(witness, []report.Finding{found})
 		} else {
-			s.compareCrashFiles(witness, found.Comparison.References, []report.Finding{found})
+			d.compareCrashFiles(witness, found.Comparison.References, []report.Finding{found})
 		}
 	}
 	// A finding of a lower layer explains any failure of the check in its states.
@@ -105,36 +121,112 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 	if hasLowerFinding && s.graph.Trace.Execution.HasContractVerdict() {
 		return
 	}
-	changes, err := secondcrash.EvaluateChanges(s.graph.Trace, s.table, s.program, s.passing.Not(), s.runBudget)
-	if s.err = cmp.Or(s.err, err); s.err != nil {
+	changes := d.evaluateChanges(d.failing)
+	if changes == nil {
 		return
 	}
-	if s.addRestartChanges(changes, acceptable); hasLowerFinding || len(compared) == 0 {
-		return
+	if s.addRestartChanges(changes, acceptable); !hasLowerFinding && len(compared) > 0 {
+		d.compareChanges(changes, compared)
 	}
-	crashes := changes.ListChangingCrashes()
-	for _, crash := range slices.Clone(crashes) {
-		later := s.findLaterFailingCrash(crash)
-		if !slices.ContainsFunc(crashes, func(other persistence.Set) bool { return slices.Equal(other, later) }) {
-			crashes = append(crashes, later)
-		}
-	}
-	for _, crash := range crashes {
-		s.compareWithLaterCrash(crash, compared)
-	}
-	s.addSkippedRepairs(changes, compared)
 }
 
-// addSkippedRepairs adds the assumptions for the files that fail the check because restart omits a change of them, which it
-// makes after a passing crash. changes are those after the failing crashes.
-func (s *search) addSkippedRepairs(changes *secondcrash.Evaluation, findings []report.Finding) {
-	repairs, err := secondcrash.EvaluateChanges(s.graph.Trace, s.table, s.program, s.passing, s.runBudget)
-	if s.err = cmp.Or(s.err, err); s.err != nil {
+// addSecondRestartDamage is addRestartDamage for the second crashes. For each change that the last restart makes in a failing
+// pair, it reproduces the first crash of such a pair, and the latest one that fails with the same second crash.
+func (s *search) addSecondRestartDamage(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
+	if s.features == nil || len(s.result.Damage) == 0 || slices.Contains(s.listRestartRules(), assumption.None) ||
+		scenario.ranks != nil && scenario.ranks[0] != 0 {
 		return
 	}
-	for _, skipped := range changes.ListSkippedChanges(s.graph.Trace, repairs) {
-		s.compareWithLaterCrash(skipped.Crash, findings, skipped.Paths...)
+	var crashes []persistence.Set
+	for _, pair := range evaluation.ListChangingPairs(listFailingGuards(evaluation)) {
+		failing, err := s.table.Import(pair.FirstCrashes)
+		if s.err = cmp.Or(s.err, err); s.err != nil {
+			return
+		}
+		first := damageSearch{graph: s.graph, table: s.table, passing: failing[0].Not()}
+		crashes = appendDistinctCrashes(crashes, pair.FirstCrash, first.findLaterFailingCrash(pair.FirstCrash))
 	}
+	for _, crash := range crashes {
+		views := []*scenarioView{scenario}
+		for index := 0; index < len(views) && s.err == nil; index++ {
+			second, _ := s.recordRestart(crash, s.builder.Build(crash).GetDisks(), views[index])
+			if second == nil || s.compareSecondCrashes(second) {
+				break
+			} else if index == 0 {
+				views = append(views, second.listPlacements()...)
+			}
+		}
+	}
+}
+
+// compareSecondCrashes adds the assumptions for the damage of the restart after the failing crashes of second, and reports
+// whether there are any. It adds no finding.
+func (s *search) compareSecondCrashes(second *secondTrace) (hasFailure bool) {
+	if s.err = second.buildGraph(); s.err != nil {
+		return false
+	}
+	categories, _, err := second.findFailures(s.runBudget)
+	program, programErr := second.buildProgramOfAllRanks(s.findScriptRestart())
+	if s.err = cmp.Or(err, programErr); s.err != nil {
+		return false
+	}
+	var findings []report.Finding
+	for _, category := range categories {
+		if category.Finding != nil && category.Finding.Layer == string(task.Application) {
+			found := *category.Finding
+			if finding.BindToWorkload(s.graph.Trace, &found); !s.hasFinding(found.ID) {
+				found.ID = s.result.Damage[0].ID
+			}
+			findings = append(findings, found)
+		}
+	}
+	if len(findings) == 0 {
+		return false
+	}
+	d := &damageSearch{
+		graph: second.graph, builder: image.NewBuilder(second.graph), program: program, hasExecuted: second.hasExecuted, owner: s,
+		table: second.table, passing: second.table.And(second.started, second.failing.Not()), failing: second.table.And(second.started, second.failing),
+	}
+	if changes := d.evaluateChanges(d.failing); changes != nil {
+		d.compareChanges(changes, findings)
+	}
+	return true
+}
+
+// evaluateChanges returns the changes of restart after the crashes of condition, or nil after an error.
+func (d *damageSearch) evaluateChanges(condition guard.Guard) *secondcrash.Evaluation {
+	domain := explore.Domain{Condition: condition, HasExecuted: d.hasExecuted}
+	changes, err := secondcrash.EvaluateChanges(d.graph.Trace, d.table, d.program, domain, d.owner.runBudget)
+	if d.owner.err = cmp.Or(d.owner.err, err); d.owner.err != nil {
+		return nil
+	}
+	return changes
+}
+
+// compareChanges compares an early and a late crash for each of changes, which are those after the failing crashes.
+// It also compares a crash for each change that restart omits there, although it makes it after a passing crash.
+func (d *damageSearch) compareChanges(changes *secondcrash.Evaluation, findings []report.Finding) {
+	crashes := changes.ListChangingCrashes()
+	for _, crash := range slices.Clone(crashes) {
+		crashes = appendDistinctCrashes(crashes, d.findLaterFailingCrash(crash))
+	}
+	for _, crash := range crashes {
+		d.compareWithLaterCrash(crash, findings)
+	}
+	if repairs := d.evaluateChanges(d.passing); repairs != nil {
+		for _, skipped := range changes.ListSkippedChanges(d.graph.Trace, repairs) {
+			d.compareWithLaterCrash(skipped.Crash, findings, skipped.Paths...)
+		}
+	}
+}
+
+func appendDistinctCrashes(crashes []persistence.Set, added ...persistence.Set) []persistence.Set {
+	for _, crash := range added {
+		if !slices.ContainsFunc(crashes, func(other persistence.Set) bool { return slices.Equal(other, crash) }) {
+			crashes = append(crashes, crash)
+		}
+	}
+	return crashes
 }
 
 // addRestartChanges adds an assumption for each path that restart changes after a failing first crash, to the one of findings
@@ -168,9 +260,9 @@ func matchFailure(failures []task.Failure, findings []report.Finding) (_ report.
 }
 
 // compareWithLaterCrash calls compareCrashFiles with the result of findLaterPassingCrash, if there is one.
-func (s *search) compareWithLaterCrash(crash persistence.Set, findings []report.Finding, unrepaired ...string) {
-	if reference := s.findLaterPassingCrash(crash); reference != nil && s.err == nil {
-		s.compareCrashFiles(crash, []report.Crash{s.graph.EncodeCrash(reference)}, findings, unrepaired...)
+func (d *damageSearch) compareWithLaterCrash(crash persistence.Set, findings []report.Finding, unrepaired ...string) {
+	if reference := d.findLaterPassingCrash(crash); reference != nil && d.owner.err == nil {
+		d.compareCrashFiles(crash, []report.Crash{d.graph.EncodeCrash(reference)}, findings, unrepaired...)
 	}
 }
 
@@ -178,7 +270,7 @@ func (s *search) compareWithLaterCrash(crash persistence.Set, findings []report.
 const extensionAttemptLimit = 128
 
 // findLaterFailingCrash adds events to crash, and then persist nodes from the last one on, as long as it does not pass.
-func (s *search) findLaterFailingCrash(crash persistence.Set) persistence.Set {
+func (d *damageSearch) findLaterFailingCrash(crash persistence.Set) persistence.Set {
 	var attemptCount int
 	var addNodes func(nodes []persistence.Node)
 	addNodes = func(nodes []persistence.Node) {
@@ -189,7 +281,7 @@ func (s *search) findLaterFailingCrash(crash persistence.Set) persistence.Set {
 		for _, node := range nodes {
 			extended.Add(node)
 		}
-		if s.graph.CloseDownward(extended); !s.table.Evaluate(s.passing, extended) {
+		if d.graph.CloseDownward(extended); !d.table.Evaluate(d.passing, extended) {
 			crash = extended
 		} else if len(nodes) > 1 {
 			addNodes(nodes[:len(nodes)/2])
@@ -198,9 +290,9 @@ func (s *search) findLaterFailingCrash(crash persistence.Set) persistence.Set {
 	}
 	for _, isPersist := range []bool{false, true} {
 		var nodes []persistence.Node
-		for node := range persistence.Node(s.graph.GetNodeCount()) {
-			isExecuted := crash.Contains(s.graph.GetEventNode(s.graph.GetEvent(node)))
-			if !crash.Contains(node) && s.graph.IsPersist(node) == isPersist && isExecuted == isPersist {
+		for node := range persistence.Node(d.graph.GetNodeCount()) {
+			isExecuted := crash.Contains(d.graph.GetEventNode(d.graph.GetEvent(node)))
+			if !crash.Contains(node) && d.graph.IsPersist(node) == isPersist && isExecuted == isPersist {
 				nodes = append(nodes, node)
 			}
 		}
@@ -213,23 +305,23 @@ func (s *search) findLaterFailingCrash(crash persistence.Set) persistence.Set {
 }
 
 // findLaterPassingCrash returns nil, or the first passing crash that loses nothing of crash and then has the next events.
-func (s *search) findLaterPassingCrash(crash persistence.Set) persistence.Set {
+func (d *damageSearch) findLaterPassingCrash(crash persistence.Set) persistence.Set {
 	later := slices.Clone(crash)
 	addEvent := func(event int32) {
-		later.Add(s.graph.GetEventNode(event))
-		for node, end := s.graph.GetPersistNodes(event); node < end; node++ {
+		later.Add(d.graph.GetEventNode(event))
+		for node, end := d.graph.GetPersistNodes(event); node < end; node++ {
 			later.Add(node)
 		}
 	}
 	var pending []int32
-	for event := range int32(len(s.graph.Trace.Events)) {
-		if crash.Contains(s.graph.GetEventNode(event)) {
+	for event := range int32(len(d.graph.Trace.Events)) {
+		if crash.Contains(d.graph.GetEventNode(event)) {
 			addEvent(event)
 		} else {
 			pending = append(pending, event)
 		}
 	}
-	for s.graph.CloseDownward(later); !s.table.Evaluate(s.passing, later); pending = pending[1:] {
+	for d.graph.CloseDownward(later); !d.table.Evaluate(d.passing, later); pending = pending[1:] {
 		if len(pending) == 0 {
 			return nil
 		}
@@ -240,9 +332,9 @@ func (s *search) findLaterPassingCrash(crash persistence.Set) persistence.Set {
 
 // compareCrashFiles adds the assumptions for the damage of restart after crash to the one of findings with the same assertion.
 // The paths in unrepaired count as changed by restart.
-func (s *search) compareCrashFiles(crash persistence.Set, references []report.Crash, findings []report.Finding, unrepaired ...string) {
-	result, err := replayWitness(s.graph, s.builder, protocol.ReplayRequest{Set: crash, References: references}, s.program, nil)
-	s.err = cmp.Or(s.err, err)
+func (d *damageSearch) compareCrashFiles(crash persistence.Set, references []report.Crash, findings []report.Finding, unrepaired ...string) {
+	result, err := replayWitness(d.graph, d.builder, protocol.ReplayRequest{Set: crash, References: references}, d.program, d.hasExecuted)
+	d.owner.err = cmp.Or(d.owner.err, err)
 	// Any other failure names its file and does not stop the check.
 	found, failure, isFound := matchFailure(result.Failures, findings)
 	if !isFound {
@@ -255,14 +347,14 @@ func (s *search) compareCrashFiles(crash persistence.Set, references []report.Cr
 	}
 	var reference persistence.Set
 	if len(references) > 0 {
-		reference, err = s.graph.DecodeCrash(references[0])
-		s.err = cmp.Or(s.err, err)
+		reference, err = d.graph.DecodeCrash(references[0])
+		d.owner.err = cmp.Or(d.owner.err, err)
 	}
-	getCut := func(state persistence.Set) func(int32) bool { return newCutPredicate(s.graph, state) }
-	changed, directories := selectRestartChanges(s.builder, crash, reference, s.program, getCut, result.DamagedFiles)
+	getCut := newCutFunction(d.graph, d.hasExecuted)
+	changed, directories := selectRestartChanges(d.builder, crash, reference, d.program, getCut, result.DamagedFiles)
 	changed = append(changed, slices.DeleteFunc(slices.Clone(unrepaired), func(file string) bool { return !slices.Contains(result.DamagedFiles, file) })...)
-	assumptions := finding.AddRestartDamage(s.graph.Trace, found, slices.Concat(result.DamagedFiles, directories), slices.Concat(changed, directories))
-	if len(assumptions) > len(found.Assumptions) {
-		s.result.Damage = append(s.result.Damage, report.Finding{ID: found.ID, Assumptions: assumptions})
+	assumptions := finding.AddRestartDamage(d.owner.graph.Trace, found, slices.Concat(result.DamagedFiles, directories), slices.Concat(changed, directories))
+	if assumptions = slices.DeleteFunc(slices.Clone(assumptions), func(text string) bool { return slices.Contains(found.Assumptions, text) }); len(assumptions) > 0 {
+		d.owner.result.Damage = append(d.owner.result.Damage, report.Finding{ID: found.ID, Assumptions: assumptions})
 	}
 }

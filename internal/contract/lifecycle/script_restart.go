@@ -226,6 +226,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 		s.addDamagedFiles(view, evaluation)
 		s.addFileCopies(view, evaluation)
 		s.completeAssumptions(evaluation)
+		s.addSecondRestartDamage(view, evaluation)
 		return
 	}
 	// After a limit, a sample gives no pass, but may show a failure.
@@ -311,13 +312,7 @@ func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
 	if len(s.result.Damage) == 0 || s.features == nil {
 		return
 	}
-	var failing []guard.Guard
-	for _, leaf := range evaluation.Leaves {
-		if leaf.Failure != nil {
-			failing = append(failing, leaf.Guard)
-		}
-	}
-	first := &s.result.Damage[0]
+	first, failing := &s.result.Damage[0], listFailingGuards(evaluation)
 	if !s.graph.Trace.Execution.HasContractVerdict() {
 		first.Assumptions = append(evaluation.CompleteRules(failing, guard.True, s.listRestartRules()), first.Assumptions...)
 	}
@@ -325,6 +320,15 @@ func (s *search) completeAssumptions(evaluation *secondcrash.Evaluation) {
 		crashes := evaluation.ListPathCrashes(evaluation.Table.Or(failing...), finding.NewRulePatternFunction(s.graph.Trace))
 		first.Assumptions = slices.Concat(first.Assumptions, finding.FormatRestartChanges(slices.Collect(maps.Keys(crashes))...))
 	}
+}
+
+func listFailingGuards(evaluation *secondcrash.Evaluation) (failing []guard.Guard) {
+	for _, leaf := range evaluation.Leaves {
+		if leaf.Failure != nil {
+			failing = append(failing, leaf.Guard)
+		}
+	}
+	return failing
 }
 
 // searchPlacements restarts after crash in each placement of what the restart creates, and reports whether a second crash fails.

@@ -46,6 +46,9 @@ type secondTrace struct {
 	solverStepCount, explorationCost int64
 	// failures has one element per assertion of the script that a second crash breaks, in the latest exploration.
 	failures []task.Failure
+	// table, started and failing are those of the latest exploration: all its crashes, and those of them that do not pass.
+	table            *guard.Table
+	started, failing guard.Guard
 	// hasPassed means that restartAfter has found neither a failure nor a limit.
 	hasPassed bool
 	// hasExecuted is the first cut if the scenario's oracle asks about that, and otherwise nil.
@@ -211,7 +214,10 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 		return categories, classes.RunCount, err
 	}
 	if s.scenario.IsScriptRestart {
-		s.failures = listBrokenAssertions(table, classes.Leaves)
+		s.failures, s.table, s.started, s.failing = listBrokenAssertions(table, classes.Leaves), table, domain.Condition, guard.False
+		for _, leaf := range classes.Leaves {
+			s.failing = table.Or(s.failing, leaf.Guard)
+		}
 	}
 	categories = explain.Explain(table, classes).Categories
 	slices.SortStableFunc(categories, func(a, b explain.Category) int {

@@ -13,13 +13,14 @@ import (
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
-// EvaluateChanges logs the changes of restart after the crashes in domain, a guard of table, and evaluates no second crash.
+// EvaluateChanges logs the changes of restart after the crashes of table in domain, and evaluates no second crash.
 // The result has that domain as Passing, and supports only ListPathCrashes, ListChangingCrashes and MeasureWork.
-func EvaluateChanges(recorded *trace.Trace, table *guard.Table, program task.Program, domain guard.Guard, runBudget int64) (*Evaluation, error) {
-	e := &Evaluation{Table: table, Passing: domain, crash: &crash{history: newHistory(recorded), table: table}, solver: table.NewSolver()}
+// It ignores domain.Window.
+func EvaluateChanges(recorded *trace.Trace, table *guard.Table, program task.Program, domain explore.Domain, runBudget int64) (*Evaluation, error) {
+	e := &Evaluation{Table: table, Passing: domain.Condition, crash: &crash{history: newHistory(recorded), table: table}, solver: table.NewSolver()}
 	e.runBudget = cmp.Or(runBudget, explore.DefaultRunBudget)
 	e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
-	err := e.exploreRecovery(program)
+	err := e.exploreRecovery(program, domain.HasExecuted)
 	for groups := ListRankGroups(recorded); len(groups) > 0 && err == nil; {
 		s := e.newScope(groups[0], variableCounts{})
 		s.isCase, s.onlyLogsChanges = true, true
@@ -59,9 +60,30 @@ func (e *Evaluation) ListPathCrashes(failing guard.Guard, getPattern func(path s
 	return crashes
 }
 
+// ListChangingPairs is ListChangingCrashes for the pairs in one of failing, and the restart after them. If that changes nothing,
+// it returns any one of those pairs. The results have no Failure.
+func (e *Evaluation) ListChangingPairs(failing []guard.Guard) (candidates []Candidate) {
+	pairs := e.listChangingCrashes(failing)
+	if len(pairs) == 0 {
+		if pair, answer := e.findPair(failing, guard.True); answer == guard.Satisfiable {
+			pairs = append(pairs, pair)
+		}
+	}
+	for _, pair := range pairs {
+		firstCrashes := e.Table.And(e.Passing, e.fixSecondCrash(pair)(e.Table.Or(failing...)))
+		candidates = append(candidates, Candidate{Pair: pair, FirstCrash: e.getFirstCrash(pair), FirstCrashes: e.Table.Export([]guard.Guard{firstCrashes})})
+	}
+	return candidates
+}
+
 // ListChangingCrashes returns crashes of Passing, for a result of EvaluateChanges. For each call stack of restart and each path
 // that it changes, apart from its numbers, restart makes that change after one of them. It omits the changes beyond the budget.
-func (e *Evaluation) ListChangingCrashes() (crashes []persistence.Set) {
+func (e *Evaluation) ListChangingCrashes() []persistence.Set {
+	return e.listChangingCrashes([]guard.Guard{guard.True})
+}
+
+// listChangingCrashes is ListChangingCrashes for the crashes or pairs in one of guards.
+func (e *Evaluation) listChangingCrashes(guards []guard.Guard) (crashes []persistence.Set) {
 	e.startSearch(searchStepsPerRun)
 	isCovered := map[[2]string]bool{}
 	for _, change := range e.crash.pathChanges {
@@ -72,7 +94,7 @@ func (e *Evaluation) ListChangingCrashes() (crashes []persistence.Set) {
 		if isCovered[key] = slices.ContainsFunc(crashes, func(crash persistence.Set) bool { return e.Table.Evaluate(selector, crash) }); isCovered[key] {
 			continue
 		}
-		if crash, answer := e.findPair([]guard.Guard{selector}, guard.True); answer == guard.Satisfiable {
+		if crash, answer := e.findPair(guards, selector); answer == guard.Satisfiable {
 			isCovered[key], crashes = true, append(crashes, crash)
 		}
 	}

@@ -113,7 +113,7 @@ func EvaluateExecution(
 }
 
 // exploreRecovery runs the recovery of program and the phases whose writes restart reads. The phases of restart and check remain.
-func (e *Evaluation) exploreRecovery(program task.Program) (err error) {
+func (e *Evaluation) exploreRecovery(program task.Program, hasExecuted func(int32) bool) (err error) {
 	restart := slices.IndexFunc(program.Oracle, func(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites })
 	var writing, application []task.Phase
 	for index, phase := range program.Oracle {
@@ -126,7 +126,7 @@ func (e *Evaluation) exploreRecovery(program task.Program) (err error) {
 	program.Oracle = slices.Concat(writing, application)
 	e.program = program
 	options := explore.Options{RunBudget: e.runBudget, SkipsLossSearch: true}
-	e.recovery, err = explore.NewPrefix(e.Table, program, options, len(program.Recovery)+len(writing))
+	e.recovery, err = explore.NewPrefix(e.Table, program, options, len(program.Recovery)+len(writing), hasExecuted)
 	e.addResult(e.recovery.Result, guard.True)
 	e.Work, e.RunCount = e.Work+e.recovery.Work, e.recovery.RunCount
 	return err
@@ -160,7 +160,7 @@ func evaluatePairs(
 		e.workBudget, e.WorkLimit, e.solver = options.WorkBudget, options.WorkLimit, table.NewSolver()
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
 		e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
-		if err := e.exploreRecovery(program); err != nil {
+		if err := e.exploreRecovery(program, nil); err != nil {
 			return nil, err
 		}
 		used, err := e.exploreCaseSet(e.newScope(append([]int(nil), options.Ranks...), variableCounts{}), cases)

@@ -55,7 +55,7 @@ type Change struct {
 
 // PathChange is a successful call of restart that creates, removes, renames or writes Path.
 type PathChange struct {
-	// Site is the call stack, or empty after the second crash.
+	// Site is the call stack.
 	Path, Site string
 	// Selector holds in the crashes, or the pairs of crashes, after which restart makes the call.
 	Selector task.Condition

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: an unchanged night job with an election fails its own baseline with the status 3
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
