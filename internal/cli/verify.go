@@ -13,14 +13,17 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/result/sensitivity"
 	"lakemoor.example/crashcut/internal/result/triage"
 	"lakemoor.example/crashcut/internal/result/witness"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 type verifyFlags struct {
@@ -110,14 +113,12 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		earlier := analysis.SummarizeInputs(recorded, stored.Spec)
 		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
 		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
-		if status == exitPassed {
-			unused, err := listUnusedPaths(command.Context(), host, stored.Finding, recorded, output.getJobs()[0].Spec.Trace)
+		if status == exitPassed && strings.HasPrefix(conclusion, string(triage.Absent)) {
+			reason, err := explainSkippedAssertion(command.Context(), host, stored.Finding, recorded, output.getJobs()[0].Spec.Trace)
 			if err != nil {
 				return err
-			}
-			if len(unused) > 0 && strings.HasPrefix(conclusion, string(triage.Absent)) {
-				conclusion += "; the check may skip an assertion, because the script no longer makes the same changes to " + strings.Join(unused, ", ")
-				status = exitIncomplete
+			} else if reason != "" {
+				conclusion, status = conclusion+"; the check may skip an assertion, because "+reason, exitIncomplete
 			}
 		}
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
@@ -126,17 +127,31 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	return result
 }
 
-// listUnusedPaths is finding.ListUnusedPaths for the trace in the blob current.
-func listUnusedPaths(ctx context.Context, host *machine, found report.Finding, earlier *trace.Trace, current digest.Hash) ([]string, error) {
+// explainSkippedAssertion returns why the trace in the blob current may not exercise the assertion that has detected found, or "".
+func explainSkippedAssertion(ctx context.Context, host *machine, found report.Finding, earlier *trace.Trace, current digest.Hash) (string, error) {
 	path, err := host.GetBlobPath(ctx, current)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	recorded, err := trace.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	return finding.ListUnusedPaths(found, earlier, recorded), nil
+	var result sensitivity.Result
+	if found.Layer == string(task.Application) && sourcetext.IsRecordingOfRun(earlier) && sourcetext.IsRecordingOfRun(recorded) {
+		if result, err = sensitivity.Compare(ctx, found, earlier, recorded); err != nil {
+			return "", err
+		}
+	}
+	// A restart may read a status that the check does not.
+	comparesContents := !result.IsConclusive || finding.HasRestart(earlier) || finding.HasRestart(recorded)
+	if unused := finding.ListUnusedPaths(found, earlier, recorded, comparesContents); len(unused) > 0 {
+		return "the script no longer makes the same changes to " + strings.Join(unused, ", "), nil
+	}
+	if result.UncheckedFile != "" {
+		return "it no longer detects an outdated " + result.UncheckedFile + " at any point of the run", nil
+	}
+	return "", nil
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.

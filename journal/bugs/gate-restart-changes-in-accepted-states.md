@@ -12,7 +12,7 @@
 - **Rejected:** an exemption for calls that `restart` also makes in passing states, or for files that the check does not name. A deletion can be harmless before a mark
   and fatal after it, and a check can take a name from a file. A hash of `restart` would end each acceptance with any edit, and miss a new trigger in `run`.
 - **Still open:** for a path that `restart` already changes in those states, only the samples tell a harmful change from a harmless one
-  (`reports/changed-file-is-destroyed-outside-the-witness`). A proof needs the verdict of the check on the repaired state, which has no lazy form.
+  ([the comparison of pairs](gate-restart-damage-after-a-second-crash.md)). A proof needs the verdict of the check on the repaired state, which has no lazy form.
 - **Cost:** earlier rules and baselines of a script whose `restart` writes in the failing states need `accept` again. On 18 failing scripts it prints 0 to 20 more rules,
   and their CPU time is unchanged within 20% (single runs).
 - **Tests:** the two cases, and `TestRulesNameEachChangeOfRestartInFailingStates`.
