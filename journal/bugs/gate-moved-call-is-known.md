@@ -10,7 +10,10 @@
 - **Argument:** each hash omits only what no order of calls depends on: data, the numbers in names, and the positions of appends. The distance to the previous call on a path replaces those numbers.
 - **Failed attempts:** the order of the first and the last call of each kind missed a move in a middle iteration. Sorted jobs would accept pools of unequal jobs, but
   `write, write, fsync` and `write, fsync, write` are then equal too.
-- **Still open:** a removed wait among calls whose kinds already race (`clients/gate-passes-a-removed-join-among-races`). And an unchanged program is `new` if its
+- **Second fix:** a removed wait among calls whose kinds already race changed no hash (`clients/gate-passes-a-removed-join-among-races`). Offsets are now ignored only if
+  the command and the files that it names are equal too. An edited program is therefore `new` if its run has failed at other offsets than that of the baseline.
+- **Still open:** the same edit in a module (`clients/gate-passes-a-removed-join-in-a-module`), because the tracer does not log the untraced files that a program reads.
+  Comparing offsets for every program fails for a pool, whose reruns reach other writes in each trace. And an unchanged program is `new` if its
   orderings name the lines of other threads (`clients/unchanged-concurrent-program-is-new`). Ignoring those lines would also pass a new early line.
 - **Cost:** an unchanged program can be `new` if its unequal jobs, or its jobs in mid-course, migrate between threads, and its run also has other offsets or relations.
 - **Tests:** `clients/moved-call-of-concurrent-program-is-known`, `clients/gate-passes-moved-store-or-swapped-writes`, `TestCallOrdersDependOnlyOnTheProgram`, `TestCallOrdersShowAMoveInAMiddleIteration`.

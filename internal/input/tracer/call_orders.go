@@ -2,6 +2,9 @@ package tracer
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input/tracer/capture"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // variableText matches the numbers and random IDs that tell the repetitions of one call apart.
@@ -121,13 +125,43 @@ func formatCallKind(op trace.Op, operand string) string {
 }
 
 // formatCallOrders returns the Text of trace.CallOrders. A removed wait changes no order of the baseline, but lets other tasks
-// overtake further calls in the reruns.
+// overtake further calls in the reruns. Each hash is repeated together with the command.
 func (r *recording) formatCallOrders() string {
 	hashes, kinds := strings.Fields(r.callOrders), slices.Compact(slices.Sorted(slices.Values(r.overtakenKinds)))
 	for index, hash := range hashes {
 		hashes[index] = digest.HashBytes(fmt.Appendf(nil, "%s %q", hash, kinds)).String()
 	}
+	command := hashCommand(r.request)
+	for _, hash := range slices.Clone(hashes) {
+		hashes = append(hashes, report.CommandHashPrefix+digest.HashBytes([]byte(hash+command)).String())
+	}
 	return strings.Join(hashes, " ")
+}
+
+// hashCommand hashes the arguments of request without the paths of its directories. An argument that names an untraced file or
+// a program stands for its content.
+func hashCommand(request capture.Request) string {
+	var fields []string
+	for _, argument := range request.Arguments {
+		filePath := argument
+		if !filepath.IsAbs(filePath) {
+			filePath = filepath.Join(request.WorkingDirectory, argument)
+		}
+		if _, err := os.Stat(filePath); err != nil {
+			filePath, _ = exec.LookPath(argument)
+		}
+		for _, directory := range append(slices.Clone(request.Roots), request.WorkingDirectory) {
+			argument = strings.ReplaceAll(argument, directory, "")
+		}
+		realPath, _ := getRealPath(filePath)
+		if status, err := os.Stat(filePath); err == nil && status.Mode().IsRegular() && getRootedPath(realPath, request.Roots) == "" {
+			if content, err := digest.HashFile(filePath); err == nil {
+				argument = content.String()
+			}
+		}
+		fields = append(fields, argument)
+	}
+	return digest.HashBytes([]byte(strings.Join(fields, "\x00"))).String()
 }
 
 // hashKindOrder hashes label, and the kind of each call with the distance to the previous call on its path. That distance tells

@@ -1,6 +1,8 @@
 package tracer
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,5 +91,25 @@ func TestCallOrdersShowAMoveInAMiddleIteration(t *testing.T) {
 		if haveSharedOrder(iteration+","+iteration+","+iteration, iteration+","+moved+","+iteration) {
 			t.Errorf("%q in place of the second %q leaves an order unchanged", moved, iteration)
 		}
+	}
+}
+
+func TestCommandHashCoversOnlyTheProgram(t *testing.T) {
+	hashProgram := func(code, data string) string {
+		directory, _ := getRealPath(t.TempDir())
+		request := capture.Request{WorkingDirectory: directory, Arguments: []string{"sh", "model.sh", "data/input", directory + "/data/output"}}
+		request.Roots = []string{directory + "/data"}
+		err := errors.Join(os.Mkdir(request.Roots[0], 0o700),
+			os.WriteFile(directory+"/model.sh", []byte(code), 0o600), os.WriteFile(directory+"/data/input", []byte(data), 0o600))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return hashCommand(request)
+	}
+	if hashProgram("wait", "old") != hashProgram("wait", "new") {
+		t.Error("the hash depends on the working directory or on a traced file")
+	}
+	if hashProgram("wait", "old") == hashProgram("sleep 1", "old") {
+		t.Error("the hash does not depend on the script")
 	}
 }

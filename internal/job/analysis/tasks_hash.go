@@ -33,7 +33,9 @@ func hashTasks(recorded *trace.Trace, coverage report.Coverage) string {
 	slices.Sort(lines)
 	hashes := strings.Fields(recorded.Execution.Coverage[ordersIndex].Text)
 	for index, order := range hashes {
-		hashes[index] = hashCode([]byte(order + strings.Join(lines, "")))
+		if hashes[index] = hashCode([]byte(order + strings.Join(lines, ""))); strings.HasPrefix(order, report.CommandHashPrefix) {
+			hashes[index] = report.CommandHashPrefix + hashes[index]
+		}
 	}
 	return strings.Join(hashes, " ")
 }

@@ -100,9 +100,9 @@ func ListConsequences(texts []string) (consequences []string) {
 	return rules.ListMissing(consequences)
 }
 
-// ListCalls returns an assumption for each side of texts, with only its call and path. Such lists imply each other if
-// they relate the same calls in any way. An invalid text, such as None, stays as it is.
-func ListCalls(texts []string) (calls []string) {
+// ListCalls returns an assumption for each side of texts, with only its call and path, and with keepsOffsets its offset. Such lists
+// imply each other if they relate the same calls in any way. An invalid text, such as None, stays as it is.
+func ListCalls(texts []string, keepsOffsets bool) (calls []string) {
 	for _, text := range texts {
 		a, err := ParseText(text)
 		if err != nil {
@@ -110,8 +110,12 @@ func ListCalls(texts []string) (calls []string) {
 			continue
 		}
 		for _, side := range []Operation{a.First, a.Second} {
+			call := Operation{Call: side.Call, Path: side.Path}
+			if keepsOffsets {
+				call.Offset = side.Offset
+			}
 			if side.Call != "" {
-				calls = append(calls, Assumption{First: Operation{Call: side.Call, Path: side.Path}, Relation: IsAtomic}.String())
+				calls = append(calls, Assumption{First: call, Relation: IsAtomic}.String())
 			}
 		}
 	}

@@ -2,6 +2,9 @@ package report
 
 import "slices"
 
+// CommandHashPrefix marks the elements of Configuration.TasksHash that also cover the command and the files that it names.
+const CommandHashPrefix = "command:"
+
 // Configuration holds what the verdicts of a job depend on, besides the recorded calls. It is zero
 // until the job's first unit has finished, and in the reports of releases that did not record it.
 type Configuration struct {
