@@ -24,7 +24,10 @@ func CheckDiskAges(disks []disk.Disk) error {
 		const format = `the directory of %s is an earlier copy; use its own directory, or accept the loss with ` + acceptCommand
 		return &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
 	}
-	return nil
+	for server := 0; err == nil && server < len(disks); server++ {
+		err = checkCopyConsistency(server, disks[server])
+	}
+	return err
 }
 
 // runCheckPhase returns the results of checkDisks.
@@ -127,6 +130,11 @@ func advanceGenerations(disks []disk.Disk) error {
 		if hasRecord[server] || generations[server] > 0 || syncCounts[server] > 0 { // No client has reached the others.
 			generations[server]++
 			servers = append(servers, server)
+		}
+	}
+	for _, server := range servers {
+		if err := records[server].renewRevision(disks[server]); err != nil {
+			return fmt.Errorf("%s: %w", GetServerName(server), err)
 		}
 	}
 	// Each server has its new generation before another knows it, so an interruption makes none count as a copy.

@@ -36,6 +36,8 @@ type bootRecord struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// SyncCounts has the count of this server, and a lower bound of that of each other one. See sync_count.go.
 	SyncCounts generationVector `json:"sync_counts,omitzero"`
+	// Revision is 0 unless a server from StartProcess has stored the record. See revision.go.
+	Revision int64 `json:"revision,omitempty"`
 }
 
 type bootState struct {
@@ -112,6 +114,11 @@ func (r *bootRecord) restoreCounters(local disk.Disk) error {
 
 // storeRecord counts a failed sync in failedSyncCount.
 func (s *restartableServer) storeRecord(record bootRecord) error {
+	if s.countsSyncs {
+		if err := record.advanceRevision(syncCountingDisk{s.disk, &s.failedSyncCount, new(bool)}, s.guarantees); err != nil {
+			return err
+		}
+	}
 	if err := s.disk.SetAttribute(formatPath, bootAttribute, record.encodeJSON()); err != nil {
 		return err
 	}

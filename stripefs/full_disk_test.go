@@ -6,10 +6,12 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -91,20 +93,77 @@ func TestRemovalDeletesChunksOfFailedWrite(t *testing.T) {
 	}
 }
 
+// The inode of /file is on metadata0, and /a is on metadata1.
 func TestWriteToRemovedFileLeavesNoChunks(t *testing.T) {
 	t.Parallel()
+	unlink, syncAll := (*stripefs.Client).Unlink, (*stripefs.Client).SyncAll
+	for name, removal := range map[string][]clientCall{
+		"unlink":        {newPathCall(unlink, "/file")},
+		"synced unlink": {newPathCall(unlink, "/file"), syncAll},
+		"replacement":   {newCreateCall("/new"), newRenameCall("/new", "/file"), newPathCall(unlink, "/file")},
+		"other server": {
+			newPathCall((*stripefs.Client).Mkdir, "/a"), newRenameCall("/file", "/a/file"),
+			newPathCall(unlink, "/a/file"), newPathCall((*stripefs.Client).Rmdir, "/a"),
+		},
+	} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		client := stripefs.NewClient(cluster)
+		runCalls(t, client, newCreateCall("/file"))
+		file := testutil.RequireValue(client.LookupPath("/file"))(t)
+		runCalls(t, client, removal...)
+		if err := client.Write(file, make([]byte, threeUnits), 0); !errors.Is(err, syscall.ESTALE) {
+			t.Errorf("%s: the write returned %v, expected ESTALE", name, err)
+		}
+		runCalls(t, client, syncAll)
+		if leaks := listLeaks(t, cluster.listDisks()); leaks != nil {
+			t.Errorf("%s: %v remain, expected none", name, leaks)
+		}
+	}
+}
+
+func TestWriteThatOverlapsRemovalLeavesNoChunks(t *testing.T) {
+	t.Parallel()
 	cluster := startFaultyCluster(t, stripefs.DefaultModel)
-	client := stripefs.NewClient(cluster)
+	client, isRemoved := stripefs.NewClient(cluster), false
 	runCalls(t, client, newCreateCall("/file"))
-	file := testutil.RequireValue(client.LookupPath("/file"))(t)
-	runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/file"))
-	requireError(t, client.Write(file, []byte("data"), 0), syscall.ESTALE.Error())
+	writer := cluster.newInterceptedClient(func(requests []wire.Request) error {
+		if !isRemoved && len(requests) == 1 && requests[0].Server >= stripefs.MetadataServerCount {
+			isRemoved = true
+			runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/file"), (*stripefs.Client).SyncAll)
+		}
+		return nil
+	})
+	requireError(t, newWriteCall("/file", 0, 4)(writer), syscall.ESTALE.Error())
 	runCalls(t, client, (*stripefs.Client).SyncAll)
 	var violation error
 	if leaks := listLeaks(t, cluster.listDisks()); leaks != nil {
 		violation = fmt.Errorf("%v remain, expected none", leaks)
 	}
-	testutil.ExpectKnownBug(t, "the chunks of a write to a removed file remain until recover", violation)
+	testutil.ExpectKnownBug(t, "the chunks of a write that overlaps the removal of its file remain until recover", violation)
+}
+
+// The disk calls of a move fail from each one in turn until it returns. Another client then ends the move.
+func TestDiskErrorInDirectoryMoveLeavesNoLock(t *testing.T) {
+	t.Parallel()
+	for _, destination := range []string{"/result/new", "/result/empty"} {
+		for callIndex, remainingCount := 0, -1; remainingCount < 0; callIndex++ {
+			cluster, _, client := startReplacementCluster(t, 0)
+			remainingCount = callIndex
+			cluster.getDiskError = func() error {
+				if remainingCount--; remainingCount < 0 {
+					return syscall.EIO
+				}
+				return nil
+			}
+			_ = newRenameCall("/staging", destination)(client) // The move may or may not take effect.
+			cluster.disableFaults()
+			other := stripefs.NewClient(cluster)
+			if tree := describeTree(t, other, "/"); strings.Count(tree, "file(10:") != 1 {
+				t.Errorf("%s, errors from call %d: the tree is %s, expected one name of the moved file", destination, callIndex, tree)
+			}
+			runCalls(t, other, newRenameCall("/result/used", "/used"))
+		}
+	}
 }
 
 // Each disk call of the sync fails in turn. Without a repetition, only the file with the error may remain.

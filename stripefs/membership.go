@@ -84,6 +84,10 @@ func StartProcess(
 	server int, local disk.Disk, host wire.Host, model, newClusterID string,
 ) (handler wire.Handler, stop func() error, err error) {
 	var m *member
+	guarantees, err := GetGuarantees(model)
+	if err = cmp.Or(err, checkCopyConsistency(server, local)); err != nil {
+		return nil, nil, err
+	}
 	err = RunWithReserves(func() (err error) {
 		m, err = startMember(server, local, host, model, newClusterID)
 		return err
@@ -95,7 +99,7 @@ func StartProcess(
 		return nil, nil, err
 	}
 	m.server.startToken = rand.Uint64() | 1
-	m.server.flushDelay, m.server.countsSyncs = flushDelay, true
+	m.server.flushDelay, m.server.countsSyncs, m.server.guarantees = flushDelay, true, guarantees
 	return m.handleMessage, func() error {
 		err := RunWithReserves(m.server.stopCleanly, local)
 		if m.server.isActive {

@@ -1,12 +1,13 @@
 package stripefs_test
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/trace"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -14,22 +15,50 @@ import (
 // A copying program reads /chunks before a synced write, and /format after it.
 func TestFileByFileCopyOfRunningServerIsRefused(t *testing.T) {
 	t.Parallel()
-	const server, bootAttribute = stripefs.MetadataServerCount, "user.boot"
+	const server, bootAttribute, expectedError = stripefs.MetadataServerCount, "user.boot", "storage0 is an inconsistent copy"
 	cluster := startFaultyCluster(t, stripefs.DefaultModel)
 	client := stripefs.NewClient(cluster)
-	file := testutil.RequireValue(client.Create("/file", stripefs.GetDefaultLayout()))(t).Entry
-	changes := slices.Clone(cluster.disks[server].changes)
+	runCalls(t, client, newWideCreateCall("/file"))
+	swapDisks := cluster.copyDisks(server)
 	runCalls(t, client, newSyncedWriteCall("/file", 0, 1<<20))
-	if bytes.Contains(testutil.RequireValue(client.ReadAll(file, 0, -1))(t), []byte{0}) {
-		t.Fatal("the file has a zero before the copy")
-	}
 	laterRecord := testutil.RequireValue(cluster.disks[server].GetAttribute("/format", bootAttribute))(t)
-	changes = append(changes, func(local disk.Disk) error { return local.SetAttribute("/format", bootAttribute, laterRecord) })
-	cluster.disks[server] = &journaledDisk{changes: changes, syncedCount: len(changes)}
-	cluster.restartServer(server, false)
-	var violation error
-	if data, err := stripefs.NewClient(cluster).ReadAll(file, 0, -1); err == nil && bytes.Contains(data, []byte{0}) {
-		violation = errors.New("the synced file reads as zeros, expected an error")
+	swapDisks()
+	requireNoError(t, cluster.disks[server].SetAttribute("/format", bootAttribute, laterRecord))
+	_, _, err := stripefs.StartProcess(server, cluster.disks[server], cluster, cluster.model, "CLUSTER")
+	requireError(t, err, expectedError)
+	requireError(t, stripefs.RecoverCluster(cluster.listDisks(), false), expectedError)
+
+	// An interrupted acceptance can only be repeated.
+	requireNoError(t, stripefs.PrepareAcceptance(cluster.listDisks()))
+	requireError(t, stripefs.RecoverCluster(cluster.listDisks(), false), "storage0 is an")
+	cluster.repairDisks()
+	runCalls(t, stripefs.NewClient(cluster), newSyncedWriteCall("/file", 0, 1<<20))
+	cluster.recoverDisks()
+}
+
+// After each disk call, a power loss keeps only what the model forces to persist.
+func TestPowerLossLeavesNoInconsistentCopy(t *testing.T) {
+	t.Parallel()
+	for _, model := range []string{"ext4-ordered", "btrfs", "unordered", "posix"} {
+		servers := slices.Repeat([]record.Server{{Name: "server", Model: model, SectorSize: 4096}}, stripefs.ServerCount)
+		events := testutil.RequireValue(record.TraceDisks(testutil.RequireValue(record.NewEmptyDisks(servers))(t), func(disks []disk.Disk) error {
+			cluster := new(wire.LocalCluster)
+			cluster.StartServer = func(server int) (wire.Handler, error) {
+				handler, _, err := stripefs.StartProcess(server, disks[server], cluster, model, "CLUSTER")
+				return handler, err
+			}
+			runCalls(t, stripefs.NewClient(cluster), newCreateCall("/file"), newSyncedWriteCall("/file", 0, 100), newRenameCall("/file", "/renamed"))
+			return stripefs.RecoverCluster(disks, false)
+		}))(t)
+		for index, event := range events {
+			if event.Process != 0 && event.Process != stripefs.MetadataServerCount {
+				continue
+			}
+			earlier := slices.DeleteFunc(slices.Clone(events[:index+1]), func(other trace.Event) bool { return other.Process != event.Process })
+			local := testutil.RequireValue(record.BuildSyncedDisks(servers, earlier))(t)[event.Process]
+			if _, _, err := stripefs.StartProcess(int(event.Process), local, new(wire.LocalCluster), model, "CLUSTER"); err != nil {
+				t.Fatalf("%s, power loss after event %d: %v", model, index, err)
+			}
+		}
 	}
-	testutil.ExpectKnownBug(t, "a file-by-file copy of a running server is accepted", violation)
 }

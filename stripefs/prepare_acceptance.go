@@ -2,6 +2,7 @@ package stripefs
 
 import (
 	"fmt"
+	"slices"
 
 	"lakemoor.example/crashcut/sdk/disk"
 )
@@ -20,10 +21,18 @@ func PrepareAcceptance(disks []disk.Disk) error {
 	if err != nil {
 		return err
 	}
-	if err := invalidateReplacedDisks(disks, statuses); err != nil {
+	counters := mergeCounters(statuses)
+	var isCopy [ServerCount]bool
+	for server, status := range statuses {
+		if isCopy[server], err = isInconsistentCopy(disks[server]); err != nil {
+			return fmt.Errorf("%s: %w", GetServerName(server), err)
+		}
+		isCopy[server] = isCopy[server] || status.Record.isBehind(server, counters)
+	}
+	if err := invalidateReplacedDisks(disks, statuses, isCopy); err != nil {
 		return err
 	}
-	if findEarlierCopy(statuses[:MetadataServerCount], nil, mergeCounters(statuses)) >= 0 {
+	if slices.Contains(isCopy[:MetadataServerCount], true) {
 		if err := linkUnreachableObjects(disks); err != nil {
 			return err
 		}
@@ -32,13 +41,11 @@ func PrepareAcceptance(disks []disk.Disk) error {
 }
 
 // invalidateReplacedDisks makes each of disks require a new generation of all servers, which only the current ones among them get.
-func invalidateReplacedDisks(disks []disk.Disk, statuses []bootStatus) error {
-	counters := mergeCounters(statuses)
-	generations := counters.Generations
-	var isCopy [ServerCount]bool
+func invalidateReplacedDisks(disks []disk.Disk, statuses []bootStatus, isCopy [ServerCount]bool) error {
+	generations := mergeGenerations(statuses)
 	for server, status := range statuses {
 		// No client has reached the others.
-		if isCopy[server] = status.Record.isBehind(server, counters); isCopy[server] || status.Record != (bootRecord{}) {
+		if isCopy[server] || status.Record != (bootRecord{}) {
 			generations[server] += acceptanceGenerationStep
 		}
 	}

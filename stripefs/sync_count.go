@@ -11,7 +11,10 @@ import "slices"
 type syncCounter struct {
 	// countsSyncs is false in a recording, which has no copies of disks.
 	countsSyncs bool
-	// hasUncountedSync is whether a request, a flush or the start has synced the disk since the last count.
+	// guarantees are those of the model, if countsSyncs is true.
+	guarantees Guarantees
+	// hasUncountedSync is whether a request, a flush or the start has synced the disk since the last count. The rename of an entry
+	// counts as a sync, because a file-by-file copy that overlaps it can lack both names.
 	hasUncountedSync bool
 	// learnedSyncCounts are those of the other servers, which the next count stores.
 	learnedSyncCounts generationVector
