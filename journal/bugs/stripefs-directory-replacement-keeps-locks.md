@@ -7,5 +7,6 @@
 - **Fix:** a move between two parents writes its intent first, and discards it if the removal is refused. Recovery ignores an intent whose new name is not set.
 - **What remains:** the change of the destination's entry follows the removal, and can return `ENOSPC`, as on a full XFS. So can the intent of a rename within one parent,
   on a model without atomic renames. A fix needs a removal that can be undone, with its state in the backup tables. It was not attempted.
+- **Not a bug:** a move that `EIO` interrupts keeps its locks only until the next client needs one (`TestDiskErrorInDirectoryMoveLeavesNoLock`).
 - **Cost:** a move over a directory that is not empty makes two or three syncs before it returns `ENOTEMPTY`.
 - **Test:** `TestRefusedMoveOverDirectoryChangesNothing`; `TestMoveOverDirectoryOnFullDestinationKeepsNoLock` is expected to fail.

@@ -1,22 +1,28 @@
-# A file-by-file copy of a running server is accepted
+# A file-by-file copy of a running server was accepted
 
-- **Status:** open. No check of the current format can refuse a stale overwrite. Both fixes below change the format, and neither was attempted.
+- **Status:** fixed for a copy by one program, in any order of files. Open for one that a second command completes without the files that have changed.
 - **Found by:** the review of the fix in stripefs-snapshot-accepted.md.
 - **Symptom:** a program copies `/chunks`, a job writes and syncs, and the program copies `/format`. The copy has the current count, and serves the earlier bytes,
-  or zeros for a chunk that it lacks.
-- **Why no check of the current format can refuse a stale overwrite:** let history A overwrite synced bytes X with Y and sync them, and let history B overwrite X with X and sync. No message or
-  record depends on the bytes, so all other directories, all tables and `/format` are equal in both. The mixed copy of A has X in its chunk. It thus equals, byte for byte, the copy
-  of B's directory that an operator makes after a kill, to move the server to another disk. That one is complete, and must open.
-- **What that argument does not cover:** a missing or short chunk, which is the symptom of the test. A record of the existence and length of each synced chunk would refuse that
-  copy without checksums. The current format has none, because a missing chunk also means a hole.
+  or zeros for a chunk that it lacks. With `cp -a` paused during a job, b8e0d463 returned wrong bytes for all 10 files that the job had synced.
+  A copy of a metadata server that overlaps an unsynced `rename` can also lack both names.
+- **Cause:** the count was only in an attribute, which a program can read at any time. Such a copy equals, byte for byte, the complete copy of a killed server in another history.
+- **Fix:** a program lists the root before it reads anything below it. So each boot record has a new revision, which the server first stores as the name `/revision-N`.
+  `StartProcess` and `CheckDiskAges` refuse a record that is ahead of that name, or of the same number in an attribute of a top-level directory. A local rename counts as a sync.
+  - No loss: let a sync end after the listing. Its count has a later revision than any listed name. A copy with that count or a later one is refused here, and one with an earlier count by the other servers.
+  - No false refusal: the name and the attributes are durable before the record, and never decrease. A missing attribute of a directory is accepted.
+- **Format:** a new file, a new attribute and a new field of the record. A record without a revision is not checked, and earlier releases drop the field.
+  The binaries of 76ef93c and b8e0d463 alternated with this one on one cluster, after clean stops and kills, on `ext4-ordered` and `posix`, and read all data.
+- **What remains:**
+  - A program that lists the root again, and skips a file that it has copied before a sync. `rsync` does that for equal sizes and times.
+  - A copy that overlaps a `rename` whose count no other server has learned, followed by `recover`. A restart of that server alone restores the name from its backup.
+  - A disk without space for a revision keeps the previous one, because a server must still start there.
 - **Rejected:**
-  - The inode number or birth time of `/format` refuses every copy, also the complete one of B.
-  - Modification times differ between A and B, but no record has them, and a complete copy need not preserve them.
-  - A count in an attribute of each chunk, with their sum in `/format`, narrows the window to the copy of one file, but does not close it. A program that reads the data of a chunk, and after
-    the sync its attributes, again produces B's directory. The window is longest for the large files that are most likely being written.
-- **Possible fixes:** the independent test of stripefs at 06353c12 showed that a record need not depend on the bytes, and proposed the first.
-  - The count in the name of each chunk, with their sum in `/format`. A program reads a name before the data. If the chunk is renamed after its `fdatasync` and before the server's count,
-    stale data has a stale name. That costs a rename per `fsync`. Deletions, and crashes between those steps, still need a design.
-  - A checksum of each synced block, with a digest of all in `/format`, and a read of all data after each unclean stop. A power loss can persist any part of an unsynced
-    overwrite, so in this design each first overwrite of a synced block needs a synced intent. `write` would then sync, which changes the disk operations that all recordings judge.
-- **Test:** `TestFileByFileCopyOfRunningServerIsRefused` is expected to fail.
+  - The inode number or birth time of `/format` refuses every copy, also a complete one. A complete copy need not preserve modification times.
+  - A revision in an attribute of each file, with a sum or a log of them. `cp -a` reads attributes after the data, and `rsync -X` updates them on a file that it skips.
+    Each deletion would also need a synced record first, which a full disk refuses.
+  - The revision in the name of each chunk, or of one directory above all objects, would cover a second pass. But on `btrfs` and `posix` a crash inside a rename can lose both names.
+  - A checksum of each synced block. A power loss can persist any part of an unsynced overwrite, so each first overwrite would need a synced intent.
+- **Cost:** a `rename` makes two syncs, on its server and on the other metadata server, where it made none. Each count adds a listing of the root, a rename and one to three attributes.
+  The ext4 models order those before the record, and need no further sync. The others add two syncs per count on a storage server, and four on a metadata server. Recordings are unchanged.
+- **Test:** `TestFileByFileCopyOfRunningServerIsRefused`, `TestCopyThatOverlapsChangeIsRefused`, `TestPowerLossLeavesNoInconsistentCopy`.
+  `TestResumedCopyOfRunningServerIsRefused` is expected to fail.

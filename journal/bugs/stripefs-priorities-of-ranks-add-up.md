@@ -9,6 +9,7 @@
   - Progress: only a checked key or the drop of the conflict table makes a resend late, and the drop is deferred during a grant. A server still has one grant at a time.
 - **Still open:** grants follow each other. Each can delay a directory rename or a starved call of another job, also if its holder has died. The 64 ranks make 156 renames
   in 20 s, and made 1,394 at dda5e7df, which did not check the fourth send. Both need conflicts that know the ancestors of a path.
-- **Failed attempts:** none.
+- **Failed attempts:** none. One design was rejected before any code: a request names the directories that its call has resolved, and only their renames since the start of the call conflict.
+  A write or a truncate has a handle and no path, so its ranks would still starve. And the late rename of a directory would run after another job has renamed one inside it, which is refused today.
 - **Cost:** during a grant, a metadata server decodes each request once more, and the conflict table can exceed its limit.
 - **Test:** `TestPrioritySuspendsOnlyConflictingRequests`; `TestKilledJobSuspendsDirectoryRenamesOnce` is expected to fail.

@@ -9,8 +9,7 @@
 - **No false refusal after a crash:** a server sends a count only after it is durable, and never lowers it. So after any crash each record is at most the server's own count.
   A restore and an earlier release did cause false refusals: see stripefs-job-outlives-restore.md and stripefs-earlier-release-drops-counters.md.
 - **What cannot be fixed:** if all servers that took part in the later syncs are copied back to one instant, the 12 directories equal those of a cluster that was killed
-  at that instant, which must open. Each further witness costs a sync, and copies of all 12 would still pass. A file-by-file copy of a running server can pair a later
-  `/format` with earlier chunks; only checksums of all data would show that.
+  at that instant, which must open. Each further witness costs a sync, and copies of all 12 would still pass.
 - **What is open, but could be fixed** (see also stripefs-snapshots-of-two-servers.md and stripefs-file-by-file-copy.md):
   A server that cannot store its count still acknowledges the sync. Only `fsync_dir`, which frees space, needs that; `fsync` could fail, or the count could use the reserve.
 - **Rejected:** an unsynced count, because a power loss sets it back as a copy does. Checksums of synced writes in the tables, because a later overwrite or a kill of both metadata servers discards them.
