@@ -14,6 +14,7 @@ run_scenario() {
 	stripefs run --servers "$addresses" --ranks 2 -- ./program "$1" >>job.log 2>&1 &
 	job_pid=$! job_pids+=($!)
 	wait_until grep -q written job.log
+	wait_until grep -q 'connected 1' job.log
 	for server in {2..11}; do
 		if [ -n "$(ls "disks/${server_names[server]}/chunks")" ]; then stop_servers KILL "$server"; start_servers "$server"; fi
 	done
