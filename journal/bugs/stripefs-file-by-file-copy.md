@@ -22,7 +22,8 @@
     Each deletion would also need a synced record first, which a full disk refuses.
   - The revision in the name of each chunk, or of one directory above all objects, would cover a second pass. But on `btrfs` and `posix` a crash inside a rename can lose both names.
   - A checksum of each synced block. A power loss can persist any part of an unsynced overwrite, so each first overwrite would need a synced intent.
-- **Cost:** a `rename` makes two syncs, on its server and on the other metadata server, where it made none. Each count adds a listing of the root, a rename and one to three attributes.
+- **Cost:** a `rename` makes two syncs, on its server and on the other metadata server, where it made none. A job of 16 ranks with 2,400 renames took 13 to 14 s instead of 7 to 9, on a loaded machine.
+  Each count adds a listing of the root, a rename and one to three attributes.
   The ext4 models order those before the record, and need no further sync. The others add two syncs per count on a storage server, and four on a metadata server. Recordings are unchanged.
 - **Test:** `TestFileByFileCopyOfRunningServerIsRefused`, `TestCopyThatOverlapsChangeIsRefused`, `TestPowerLossLeavesNoInconsistentCopy`.
   `TestResumedCopyOfRunningServerIsRefused` is expected to fail.
