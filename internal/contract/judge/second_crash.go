@@ -20,20 +20,26 @@ const pairWorkFactor = 8
 func isRestart(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites }
 
 // addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
-func (e *evaluation) addSecondCrashItems(table *guard.Table, suspects []confirm.Suspect) {
-	groups := secondcrash.ListRankGroups(e.class.Trace)
+func (e *evaluation) addSecondCrashItems(g *graph.Graph, suspects []confirm.Suspect) {
+	var failing []guard.Guard
+	for _, suspect := range suspects {
+		failing = append(failing, suspect.Guards...)
+	}
+	passing := g.Table.Or(failing...).Not()
+	groups, work := secondcrash.ListIndependentGroups(e.class.Trace, g.Table, func() task.Program {
+		phases, _ := e.buildPhases(g)
+		return task.Program{Oracle: phases}
+	}, passing, e.selector.getRunBudget())
 	if len(groups) > 1 { // Each group that needs the guarantees would verify them.
 		e.getGuarantees(true)
 	}
-	item, failing := e.item, []guard.Guard(nil)
+	item := e.item
 	item.IsKnownClass, item.IsSecondCrash = true, true
 	if len(groups) > 1 {
 		item.ExpectedWork = pairWorkFactor * e.EvaluationWork / explore.Work(len(groups))
 	}
-	for _, suspect := range suspects {
-		failing = append(failing, suspect.Guards...)
-	}
-	item.PassingCrashes = codec.MustMarshal(table.Export([]guard.Guard{table.Or(failing...).Not()}))
+	e.EvaluationWork += work
+	item.PassingCrashes = codec.MustMarshal(g.Table.Export([]guard.Guard{passing}))
 	for _, item.Ranks = range groups {
 		e.Items, item.DefersConfirmation = append(e.Items, item), true
 	}

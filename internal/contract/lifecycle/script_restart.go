@@ -115,7 +115,9 @@ func (s *search) listRankGroups() [][]int {
 	if s.result.Progress.HasDependentRanks {
 		return [][]int{nil}
 	}
-	return secondcrash.ListRankGroups(s.graph.Trace)
+	groups, work := secondcrash.ListIndependentGroups(s.graph.Trace, s.table, func() task.Program { return s.program }, s.passing, s.runBudget)
+	s.pairWork += work
+	return groups
 }
 
 // searchRankGroups judges groups, or all ranks together if one depends on another.

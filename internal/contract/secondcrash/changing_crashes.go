@@ -26,6 +26,7 @@ func EvaluateChanges(recorded *trace.Trace, table *guard.Table, program task.Pro
 		s.isCase, s.onlyLogsChanges = true, true
 		if _, err = e.exploreScope(s); e.HasDependentRanks && s.ranks != nil {
 			groups, e.Leaves, e.crash.pathChanges = [][]int{nil}, slices.Clone(e.recovery.Leaves), nil
+			e.hasJoinedGroups = true
 		} else {
 			groups = groups[1:]
 		}

@@ -37,6 +37,8 @@ type Evaluation struct {
 	// DeferredCases are left to other evaluations.
 	DeferredCases []CaseSet
 
+	// hasJoinedGroups means that EvaluateChanges has replaced the groups of ranks by one for all ranks.
+	hasJoinedGroups bool
 	// crash has the changes and the losses of all explorations.
 	crash *crash
 	// program has the phases of restart and check, and those whose writes they read.

@@ -1,0 +1,17 @@
+ranks = 4
+STEP_COUNT = 30
+
+def run(io, rank):
+    file = io.create("/log.%d" % rank)
+    for step in range(STEP_COUNT):
+        io.write(file, step, "x")
+        io.fsync(file)
+
+def restart(io, rank):
+    if rank == 0:
+        if io.exists("/work.0"):
+            for other in range(ranks - 1, -1, -1):
+                io.attempt(io.rmdir, "/work.%d" % other)
+                io.fsync_dir("/")
+    io.mkdir("/work.%d" % rank)
+    io.fsync_dir("/")
