@@ -13,7 +13,12 @@ type requestState struct {
 	// libraryCallName is the argument of the RunLibraryCall in progress, or "". hasLibraryRecord is its result so far.
 	libraryCallName  string
 	hasLibraryRecord bool
+	// observeCall is the observer of that RunLibraryCall, or nil.
+	observeCall CallObserver
 }
+
+// CallObserver gets the arguments of a call before it starts. end, unless nil, gets its record after it has returned.
+type CallObserver func(details instrument.Call) (end func(details instrument.Call, isSuccessful bool))
 
 // TraceRequestedCall is TraceCall, but the calls that function makes have no records of their own, and so permit no crash state.
 // Unless details has a FileID, it gets the IDs that the last of them with its name reports.
@@ -38,9 +43,9 @@ func (s *Session) runInRequestedCall(details instrument.Call, function func(deta
 
 // RunLibraryCall runs function, whose calls have their own records, and reports whether one with the given name has succeeded.
 // Only such a call uses the argument of SetNextSite.
-func (s *Session) RunLibraryCall(name string, function func() error) (hasRecord bool, err error) {
-	s.libraryCallName, s.hasLibraryRecord = name, false
-	defer func() { s.libraryCallName = "" }()
+func (s *Session) RunLibraryCall(name string, observe CallObserver, function func() error) (hasRecord bool, err error) {
+	s.libraryCallName, s.hasLibraryRecord, s.observeCall = name, false, observe
+	defer func() { s.libraryCallName, s.observeCall = "", nil }()
 	err = function()
 	return s.hasLibraryRecord, err
 }

@@ -16,6 +16,7 @@ func generateRacingScript(random *rand.Rand) string {
 	paths := []string{"/a", "/b", "/d", "/d/a", "/d/b", "/e", "/e/a", "/d/../a", "/d/", "/"}
 	calls := []string{
 		"io.create, PATH", "io.mkdir, PATH", "io.unlink, PATH", "io.rmdir, PATH", "io.rename, PATH, PATH", "reopen, io, files, PATH",
+		"recreate, io, files, PATH",
 		"io.write, FILE, NUMBER, DATA", "io.write, FILE, NUMBER, DATA", "io.write, FILE, NUMBER, DATA", "io.truncate, FILE, NUMBER", "io.close, FILE",
 		"io.read, FILE, NUMBER, NUMBER", "io.read, FILE, 0, 20000", "io.read_file, PATH", "io.size, PATH", "io.exists, PATH", "io.list_dir, PATH",
 	}
@@ -23,6 +24,8 @@ func generateRacingScript(random *rand.Rand) string {
 	text.WriteString(`ranks = 3
 def reopen(io, files, path):
     files[0] = io.open(path)
+def recreate(io, files, path):
+    files[1] = io.create(path)
 def setup(io):
     io.mkdir("/d")
     for path in ("/a", "/d/a"):
@@ -34,6 +37,9 @@ def run(io, rank):
 	for index := range 40 {
 		if random.IntN(4) == 0 {
 			text.WriteString("    io.barrier()\n")
+		}
+		if random.IntN(20) == 0 {
+			fmt.Fprintf(&text, "    io.attempt(io.checkpoint, %q, %d, \"data\", keep = 1)\n", paths[random.IntN(len(paths))], index)
 		}
 		arguments := strings.Split(calls[random.IntN(len(calls))], ", ")
 		for position, argument := range arguments {
@@ -48,7 +54,7 @@ def run(io, rank):
 				arguments[position] = fmt.Sprintf(`"%02d" * 2500`, index)
 			}
 		}
-		fmt.Fprintf(&text, "    if rank == %d:\n        io.attempt(%s)\n", random.IntN(3), strings.Join(arguments, ", "))
+		fmt.Fprintf(&text, "    if rank == %d or %d == 0:\n        io.attempt(%s)\n", random.IntN(3), random.IntN(4), strings.Join(arguments, ", "))
 	}
 	return text.String()
 }

@@ -111,9 +111,8 @@ func (c caller) saveWithRecord(data []byte, options checkpoint.Options) error {
 		amendOptions(call)
 	})
 	defer session.SetCallAmender(nil)
-	c.beginCheckedCall(&expected)
 	return lendData(expected, func() error {
-		hasRecord, err := session.RunLibraryCall(expected.Name, func() error { return checkpoint.Save(session, data, options) })
+		hasRecord, err := session.RunLibraryCall(expected.Name, c.beginLibraryCall, func() error { return checkpoint.Save(session, data, options) })
 		if err != nil {
 			session.SetNextSite(record.Site{})
 			return checkpointError{err}

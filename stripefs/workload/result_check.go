@@ -1,6 +1,11 @@
 package workload
 
-import "lakemoor.example/crashcut/sdk/record"
+import (
+	"path"
+	"slices"
+
+	"lakemoor.example/crashcut/sdk/record"
+)
 
 // A trace does not hold the results of reads, so they are judged while the script runs.
 
@@ -18,6 +23,8 @@ type ResultChecker interface {
 	// BeginCall has the arguments of a call, and EndCall its record.
 	BeginCall(rank int, call *record.Call)
 	EndCall(rank int, call *record.Call, isSuccessful bool) *WrongResult
+	// AddLibraryFile follows the opening of a file by the checkpoint library, whose calls on handles the checker does not get.
+	AddLibraryFile(fileID uint64)
 	// CheckRead follows a read. fileID is that of its handle, or 0.
 	CheckRead(rank int, read RestartRead, fileID uint64) *WrongResult
 }
@@ -57,6 +64,21 @@ func (c caller) beginCheckedCall(call *record.Call) {
 func (c caller) endCheckedCall(call *record.Call, isSuccessful bool) {
 	if checker := getResultChecker(c.rank); checker != nil {
 		c.traceWrongResult(checker.EndCall(c.rank.GetIndex(), call, isSuccessful))
+	}
+}
+
+// beginLibraryCall is the argument of Session.RunLibraryCall. It passes on the barriers and the calls on paths.
+func (c caller) beginLibraryCall(call record.Call) (end func(call record.Call, isSuccessful bool)) {
+	checker := getResultChecker(c.rank)
+	if checker == nil || !slices.Contains([]string{"barrier", "mkdir", "rmdir", "unlink", "rename", "create", "open"}, call.Name) {
+		return nil
+	}
+	call.Path = path.Clean(call.Path)
+	c.beginCheckedCall(&call)
+	return func(call record.Call, isSuccessful bool) {
+		if c.endCheckedCall(&call, isSuccessful); isSuccessful && (call.Name == "create" || call.Name == "open") {
+			checker.AddLibraryFile(call.FileID)
+		}
 	}
 }
 

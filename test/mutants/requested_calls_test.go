@@ -244,9 +244,24 @@ func TestSaveThatChangesTheCallersDataIsRefused(t *testing.T) {
 func TestWrongReadAfterACheckpointIsAFinding(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	script := strings.Replace(rereadingScript, "    file = ", "    io.checkpoint(\"/steps\", 1, \"data\")\n    file = ", 1)
-	testutil.ExpectKnownBug(t, "the model of run does not follow the calls of the library",
-		compareCheckStatus(t, exitFailed, "--target", buildChangedTarget(t, cachedReadEdits...), writeWorkload(t, script)))
+	scriptPaths := map[string]string{}
+	for name, statement := range map[string]string{
+		"checkpoint":              `io.checkpoint("/steps", 1, "data")`,
+		"checkpoint-in-directory": `io.checkpoint("/d", 1, "data"); io.checkpoint("/d", 2, "data", layout = "shared-file", keep = 1)`,
+		"common-directory":        `io.attempt(io.mkdir, "/out"); io.create("/out/%d" % rank)`,
+		"common-destination":      `io.create("/part%d" % rank); io.rename("/part%d" % rank, "/d/latest")`,
+		"common-create":           `io.create("/d/data"); io.barrier()`,
+		"different-sizes":         `io.truncate(io.open("/d/data"), rank); io.barrier(); io.create("/d/data") if rank else None; io.barrier()`,
+	} {
+		scriptPaths[name] = writeWorkload(t, strings.Replace(rereadingScript, "    file = ", "    "+statement+"\n    file = ", 1))
+	}
+	targetPath := buildChangedTarget(t, cachedReadEdits...)
+	for name, scriptPath := range scriptPaths {
+		findings := runCheck(t, exitFailed, "--skip-fix-tests", "--fail-fast", "--target", targetPath, scriptPath)[0].Findings
+		if !strings.Contains(findings[0].Title, "wrong read") {
+			t.Errorf("%s: the title is %q, expected a wrong read", name, findings[0].Title)
+		}
+	}
 }
 
 func TestCallThatABuildChangesBeforeItsRecordFailsAGoProgram(t *testing.T) {
