@@ -2,60 +2,128 @@ package stripefs
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
+	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
-// resultFieldNames are the fields of response whose numbers are results. Those in any other field are statistics.
-var resultFieldNames = []string{"Errno", "Entry", "Replaced", "Size", "Generation", "Garbage"}
+// A field that a build has added to response can be a result or a statistic. It is a result if it changes what the build's client
+// returns, which resultProbe tests without servers.
 
-// ExtractResult implements record.Job.ExtractResult.
-func ExtractResult(message wire.Request, reply []byte) []byte {
+// maximumProbeRequests ends a client that retries on the responses of a resultProbe.
+const maximumProbeRequests = 2048
+
+// HasSameResult implements record.Job.HasSameResult.
+func HasSameResult(message wire.Request, earlierReply, laterReply []byte) bool {
 	var in request
-	var out response
-	if wire.DecodeInPlace(message.Message, &in) != nil || wire.DecodeInPlace(reply, &out) != nil {
-		return reply
+	var earlier, later response
+	if errors.Join(wire.Decode(message.Message, &in), wire.Decode(earlierReply, &earlier), wire.Decode(laterReply, &later)) != nil {
+		return bytes.Equal(earlierReply, laterReply)
 	}
-	switch in.Operation {
-	case opReadChunk: // The client fills a short result with zeros.
-		out.Data = append([]byte{}, bytes.TrimRight(out.Data, "\x00")...)
-	case opGetSize:
-		out.Size = max(out.Size, in.Offset)
-	}
-	fields := reflect.ValueOf(&out).Elem()
-	for index := range fields.NumField() {
-		if !slices.Contains(resultFieldNames, fields.Type().Field(index).Name) {
-			clearNumbers(fields.Field(index))
+	for _, out := range []*response{&earlier, &later} {
+		switch in.Operation {
+		case opReadChunk: // The client fills a short result with zeros.
+			out.Data = append([]byte{}, bytes.TrimRight(out.Data, "\x00")...)
+		case opGetSize:
+			out.Size = max(out.Size, in.Offset)
 		}
 	}
-	return encodeValue(&out)
+	if isSame := reflect.DeepEqual(earlier, later); isSame || !reflect.DeepEqual(replaceResults(earlier, later), earlier) {
+		return isSame
+	}
+	unchanged, changed := runResultProbe(in.Operation, earlier, earlier), runResultProbe(in.Operation, earlier, later)
+	return unchanged.hasSentOperation && slices.Equal(unchanged.results, changed.results)
 }
 
-// clearNumbers zeroes value if it is a number or a time, and such parts of a struct, an array, a pointer or a map. A slice can be data.
-func clearNumbers(value reflect.Value) {
-	switch {
-	case !value.CanSet():
-	case value.CanInt(), value.CanUint(), value.CanFloat(), value.Type() == reflect.TypeFor[time.Time]():
-		value.SetZero()
-	case value.Kind() == reflect.Struct:
-		for index := range value.NumField() {
-			clearNumbers(value.Field(index))
+// replaceResults returns out with those fields of source that are results in every build.
+func replaceResults(out, source response) response {
+	out.Errno, out.Entry, out.Replaced, out.Created = source.Errno, source.Entry, source.Replaced, source.Created
+	out.Size, out.Generation, out.Data, out.Names, out.Garbage = source.Size, source.Generation, source.Data, source.Names, source.Garbage
+	return out
+}
+
+// resultProbe is the network of a client that reads one directory and one file.
+type resultProbe struct {
+	// reply has the added fields of all responses. With usesReply, it is the whole response to operation.
+	operation operation
+	reply     response
+	usesReply bool
+	// The directory and the file are different in each round, so that results show whether the client has used a cache.
+	round, requestCount int
+	hasSentOperation    bool
+	results             []string
+}
+
+// runResultProbe makes each kind of read on a client of its own, and all on one more client, whose cache they can share.
+func runResultProbe(op operation, earlier, later response) (probe *resultProbe) {
+	probe = &resultProbe{operation: op}
+	defer func() {
+		if value := recover(); value != nil { // The responses can violate the assumptions of a changed client.
+			probe.hasSentOperation = false
 		}
-	case value.Kind() == reflect.Array:
-		for index := range value.Len() {
-			clearNumbers(value.Index(index))
-		}
-	case value.Kind() == reflect.Pointer && !value.IsNil():
-		clearNumbers(value.Elem())
-	case value.Kind() == reflect.Map:
-		for _, key := range value.MapKeys() {
-			element := reflect.New(value.Type().Elem()).Elem()
-			element.Set(value.MapIndex(key))
-			clearNumbers(element)
-			value.SetMapIndex(key, element)
+	}()
+	reads := []probeRead{
+		func(c *Client) (any, error) { return c.LookupPath("/directory/file") },
+		func(c *Client) (any, error) { return c.ListPath("/directory") },
+		func(c *Client) (any, error) { return c.Lookup(RootID, probeName) },
+		func(c *Client) (any, error) { return c.List(RootID) },
+		func(c *Client) (any, error) { return c.Open("/directory/" + probeFileName) },
+		func(c *Client) (any, error) { return c.GetSize(probe.getEntry(probeFileName)) },
+		func(c *Client) (any, error) { return c.ReadAll(probe.getEntry(probeFileName), 0, StripeAlignment) },
+	}
+	for _, selected := range append(slices.Collect(slices.Chunk(reads, 1)), reads) {
+		for _, probe.usesReply = range []bool{false, true} {
+			probe.runReads(selected, []response{earlier, earlier, later, later})
 		}
 	}
+	probe.hasSentOperation = probe.hasSentOperation && probe.requestCount <= maximumProbeRequests
+	return probe
+}
+
+type probeRead func(*Client) (any, error)
+
+// runReads makes reads on a new client, in one round for each of replies.
+func (p *resultProbe) runReads(reads []probeRead, replies []response) {
+	client := NewClient(p)
+	for p.round, p.reply = range replies {
+		for _, read := range reads {
+			p.results = append(p.results, fmt.Sprint(read(client)))
+		}
+	}
+}
+
+// The lookup of probeName gets resultProbe.reply, and that of probeFileName the same file in each round.
+const probeName, probeFileName = "audited", "data"
+
+func (p *resultProbe) getEntry(name string) Entry {
+	switch name {
+	case "directory":
+		return Entry{ID: RootID + idsPerSequenceNumber, Kind: disk.Directory}
+	case probeFileName:
+		return Entry{ID: RootID + 2*idsPerSequenceNumber, Kind: disk.File, Layout: GetDefaultLayout()}
+	}
+	return Entry{ID: RootID + ID(3+p.round)*idsPerSequenceNumber, Kind: disk.File, Layout: GetDefaultLayout()}
+}
+
+func (p *resultProbe) Sleep(time.Duration) {}
+
+func (p *resultProbe) Exchange(requests []wire.Request) (replies [][]byte, err error) {
+	if p.requestCount += len(requests); p.requestCount > maximumProbeRequests {
+		return nil, fmt.Errorf("the client has sent more than %d requests", maximumProbeRequests)
+	}
+	for _, message := range requests {
+		in, text := decodeMessage[request](message.Message), fmt.Sprint("round", p.round)
+		out := replaceResults(p.reply, response{Entry: p.getEntry(in.Name), Size: StripeAlignment - int64(p.round), Data: []byte(text), Names: []string{text}})
+		isOnPath := in.Operation == opLookup && in.Name != probeName || in.Operation == opList && in.ID != RootID
+		if in.Operation == p.operation && !isOnPath && p.usesReply {
+			out, p.hasSentOperation = p.reply, true
+		}
+		replies = append(replies, encodeValue(&out))
+	}
+	return replies, nil
 }

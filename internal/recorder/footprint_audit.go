@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"lakemoor.example/crashcut/internal/contract/schedule"
 	"lakemoor.example/crashcut/sdk/instrument"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -17,7 +15,7 @@ import (
 
 // The search of schedules trusts that a request changes the response to a read only if their footprints conflict. The audit tests
 // that on the servers: it collects the reads of one execution, and in a repetition sends each of them again after every request to
-// its server. If its result (Job.ExtractResult) changes without a conflict, all requests with those two kinds of footprints conflict
+// its server. If its result (Job.HasSameResult) changes without a conflict, all requests with those two kinds of footprints conflict
 // from then on. That only adds schedules, so it causes no false finding, but the search can exceed its limits.
 
 const (
@@ -46,15 +44,17 @@ type missingConflict struct {
 	read, change footprintShape
 	// isWithinObject limits it to requests that access a common object.
 	isWithinObject bool
+	// isBetweenChanges means that read is a change too, so the state depends on their order.
+	isBetweenChanges bool
 }
 
 // auditedRead is a request of a call that changes nothing.
 type auditedRead struct {
 	request wire.Request
-	// footprint and responseHash are those of the last repetition, if hasResponse.
-	footprint    instrument.Footprint
-	responseHash uint64
-	hasResponse  bool
+	// footprint and response are those of the last repetition, if hasResponse.
+	footprint   instrument.Footprint
+	response    []byte
+	hasResponse bool
 	// laterFootprints are those of the requests since then.
 	laterFootprints []instrument.Footprint
 	// hasLaterConflict is whether one of them conflicts with footprint. It would excuse the next request too, unless a repetition precedes that.
@@ -63,7 +63,8 @@ type auditedRead struct {
 
 type footprintAudit struct {
 	describeRequest func(wire.Request, []byte) instrument.Footprint
-	extractResult   func(wire.Request, []byte) []byte
+	hasSameResult   func(request wire.Request, earlier, later []byte) bool
+	changes         changeLog
 	reads           []*auditedRead
 	// isAbsent holds the objects that do not exist yet, or no longer. The responses about them reach no client.
 	isAbsent map[uint64]bool
@@ -79,9 +80,11 @@ func (c *ClassRecorder) auditFootprints(ctx context.Context) {
 		return
 	}
 	audit := &footprintAudit{
-		describeRequest: c.job.DescribeRequest, extractResult: c.job.ExtractResult, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{},
+		describeRequest: c.job.DescribeRequest, hasSameResult: c.job.HasSameResult, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{},
+		changes: changeLog{footprints: map[int32]map[int][]instrument.Footprint{}},
 	}
-	if c.observeRequests(ctx, audit.collectRead); len(audit.reads) > 0 {
+	c.observeRequests(ctx, audit.collectRead)
+	if audit.addChangeConflicts(); len(audit.reads) > 0 {
 		audit.lockCount = 0
 		c.observeRequests(ctx, audit.repeatReads)
 	}
@@ -114,7 +117,7 @@ func hasChange(footprint instrument.Footprint) bool {
 }
 
 func (a *footprintAudit) collectRead(rank *tracedRank, request wire.Request, footprint instrument.Footprint) {
-	if footprint.CreatedID != 0 {
+	if a.changes.addRequest(rank, request.Server, footprint); footprint.CreatedID != 0 {
 		a.isAbsent[footprint.CreatedID] = true
 	}
 	hasLock := a.lockCount != 0 || footprint.LockCount != 0
@@ -170,15 +173,14 @@ func (a *footprintAudit) repeatRead(r *recorder, read *auditedRead) {
 	response := output.Actions[0].Message
 	a.cost += auditRequestCost + len(response)
 	footprint := a.describeRequest(read.request, response)
-	if a.extractResult != nil {
-		response = a.extractResult(read.request, response)
-	}
-	responseHash := xxh3.Hash(response)
 	isDeclared := func(later instrument.Footprint) bool { return conflictsWithRead(later, footprint) }
-	if read.hasResponse && responseHash != read.responseHash && !read.hasLaterConflict && !slices.ContainsFunc(read.laterFootprints, isDeclared) {
-		a.addConflicts(read, footprint)
+	if read.hasResponse && !read.hasLaterConflict && !slices.ContainsFunc(read.laterFootprints, isDeclared) && a.hasNewResult(read, response) {
+		for _, later := range selectChanges(read.laterFootprints) {
+			a.addConflict(read.footprint, later, false)
+			a.addConflict(footprint, later, false)
+		}
 	}
-	read.footprint, read.responseHash, read.hasResponse, read.laterFootprints = footprint, responseHash, true, nil
+	read.footprint, read.response, read.hasResponse, read.laterFootprints = footprint, bytes.Clone(response), true, nil
 	read.hasLaterConflict = false
 }
 
@@ -190,20 +192,24 @@ func conflictsWithRead(change, read instrument.Footprint) bool {
 	return schedule.HasConflict(changeStep.Accesses, readStep.Accesses)
 }
 
-// addConflicts follows a change of the response to read, whose footprint is now current.
-func (a *footprintAudit) addConflicts(read *auditedRead, current instrument.Footprint) {
-	causes := read.laterFootprints
-	if slices.ContainsFunc(causes, hasChange) {
-		causes = slices.DeleteFunc(causes, func(later instrument.Footprint) bool { return !hasChange(later) })
+func (a *footprintAudit) hasNewResult(read *auditedRead, response []byte) bool {
+	return !bytes.Equal(response, read.response) && (a.hasSameResult == nil || !a.hasSameResult(read.request, read.response, response))
+}
+
+// selectChanges returns those of footprints that declare a change, or all if none does.
+func selectChanges(footprints []instrument.Footprint) []instrument.Footprint {
+	if !slices.ContainsFunc(footprints, hasChange) {
+		return footprints
 	}
-	for _, later := range causes {
-		for _, footprint := range []instrument.Footprint{read.footprint, current} {
-			objects := listObjects(footprint)
-			isWithinObject := slices.ContainsFunc(listObjects(later), func(id uint64) bool { return slices.Contains(objects, id) })
-			if added := (missingConflict{computeShape(footprint), computeShape(later), isWithinObject}); !slices.Contains(a.missing, added) {
-				a.missing = append(a.missing, added)
-			}
-		}
+	return slices.DeleteFunc(slices.Clone(footprints), func(footprint instrument.Footprint) bool { return !hasChange(footprint) })
+}
+
+// addConflict makes the requests with the shapes of read and change conflict.
+func (a *footprintAudit) addConflict(read, change instrument.Footprint, isBetweenChanges bool) {
+	objects := listObjects(read)
+	isWithinObject := slices.ContainsFunc(listObjects(change), func(id uint64) bool { return slices.Contains(objects, id) })
+	if added := (missingConflict{computeShape(read), computeShape(change), isWithinObject, isBetweenChanges}); !slices.Contains(a.missing, added) {
+		a.missing = append(a.missing, added)
 	}
 }
 
@@ -230,7 +236,7 @@ func (a *footprintAudit) describeWithConflicts(request wire.Request, response []
 		}
 		mode := instrument.ReadAccess
 		switch {
-		case shape == conflict.change && conflict.change == conflict.read:
+		case shape == conflict.change && conflict.change == conflict.read, conflict.isBetweenChanges && (shape == conflict.change || shape == conflict.read):
 			mode = instrument.WriteAccess
 		case shape == conflict.change:
 			mode = instrument.UpdateAccess

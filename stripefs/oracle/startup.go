@@ -35,6 +35,7 @@ func (h *history) buildStartupScenarios() []task.Scenario {
 		killFirstStart,
 		{Name: "wrong-disk", Layer: task.Filesystem, Run: swapped.checkWrongDisks, IgnoresFiles: true, SharedKey: swapKey},
 		{Name: "processes", Layer: task.Filesystem, Run: start.checkProcesses, IgnoresFiles: true, SharedKey: "no input"},
+		{Name: "processes-workload", Layer: task.Filesystem, Run: h.checkWorkloadOnProcesses, IgnoresFiles: true},
 	}
 }
 

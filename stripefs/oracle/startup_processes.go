@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -24,6 +23,7 @@ type processCluster struct {
 	*checkedClient
 	disks         []disk.Disk
 	stopFunctions []func() error
+	limitedRank   *waitLimitingRank
 }
 
 func (h *history) newProcessCluster() (*processCluster, error) {
@@ -49,15 +49,9 @@ func (h *history) checkProcesses(task.Restart) (*trace.Trace, error) {
 		c.syncAll()
 		c.compareTree("/", stripefs.StartProcess)
 		if isKill {
-			c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(c.disks, false) })
-		}
-		for index := 0; !isKill && index < len(c.stopFunctions); index++ {
-			c.runCall("/", stripefs.StartProcess, c.stopFunctions[index])
-		}
-		if c.startProcesses(); isKill {
-			c.compareTree("/", stripefs.RecoverCluster)
+			c.recoverProcesses(stripefs.RecoverCluster)
 		} else {
-			c.compareTree("/", stripefs.StartProcess)
+			c.restartCleanly()
 		}
 	}
 	if c.err != nil {
@@ -72,18 +66,36 @@ func (h *history) checkProcessPowerLoss() error {
 	if err != nil {
 		return err
 	}
-	events, err := record.TraceDisks(c.disks, c.makeSyncedChanges)
+	return c.checkPowerLoss(c.makeSyncedChanges)
+}
+
+// checkPowerLoss continues on the disks that a power loss leaves after makeChanges, which must make all of c.model durable.
+func (c *processCluster) checkPowerLoss(makeChanges func([]disk.Disk) error) error {
+	events, err := record.TraceDisks(c.disks, makeChanges)
 	if err == nil {
-		c.disks, err = record.BuildSyncedDisks(h.trace.Servers, events)
+		c.disks, err = record.BuildSyncedDisks(c.trace.Servers, events)
 	}
 	if err != nil {
 		return err
 	}
 	c.Disks = c.disks
+	c.recoverProcesses(stripefs.StartProcess)
+	return c.err
+}
+
+// recoverProcesses abandons the servers, and starts others after RecoverCluster. A difference from c.model names function.
+func (c *processCluster) recoverProcesses(function any) {
 	c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(c.disks, false) })
 	c.startProcesses()
+	c.compareTree("/", function)
+}
+
+func (c *processCluster) restartCleanly() {
+	for _, stop := range c.stopFunctions {
+		c.runCall("/", stripefs.StartProcess, stop)
+	}
+	c.startProcesses()
 	c.compareTree("/", stripefs.StartProcess)
-	return c.err
 }
 
 // makeSyncedChanges starts the servers on empty disks, and syncs each changed file and directory but no server.
@@ -124,8 +136,8 @@ func (c *processCluster) startProcesses() {
 		}
 		return handler, err
 	}
-	limited := &waitLimitingRank{Rank: rank, cluster: c.restartedCluster}
-	c.session, c.stopFunctions = stripefs.NewSession(&errorLoggingRank{Rank: limited, cluster: c.restartedCluster}), nil
+	c.limitedRank = &waitLimitingRank{Rank: rank, cluster: c.restartedCluster}
+	c.session, c.stopFunctions = stripefs.NewSession(&errorLoggingRank{Rank: c.limitedRank, cluster: c.restartedCluster}), nil
 }
 
 // changeFiles makes each kind of change in directory, and moves files and a directory to otherDirectory. The new names end in suffix.
@@ -161,6 +173,7 @@ func (c *processCluster) compareTree(name string, function any) {
 	}
 	client, expected := c.session.GetClient(), c.model.findObject(name)
 	children := slices.Sorted(maps.Keys(expected.children))
+	c.limitedRank.resetWait()
 	c.runCall(name, function, func() error {
 		if expected.isDirectory() {
 			names, err := client.ListPath(name)
@@ -170,13 +183,33 @@ func (c *processCluster) compareTree(name string, function any) {
 			return newFailure(damageNameLost, name, fmt.Sprintf("the names %q", children), fmt.Sprintf("%q", names))
 		}
 		opened, err := client.Open(name)
-		data, readErr := client.ReadAll(opened.Entry, 0, -1)
-		if err = cmp.Or(err, readErr); err != nil || bytes.Equal(data, expected.content.readAll()) {
+		if err != nil {
 			return err
 		}
-		return newFailure(damageDataLost, name, fmt.Sprintf("its %d synced bytes", expected.content.size), fmt.Sprintf("%d other bytes", len(data)))
+		return compareContent(client, name, opened.Entry, &expected.content)
 	})
 	for _, child := range children {
 		c.compareTree(path.Join(name, child), function)
 	}
+}
+
+// compareContent requires expected in the file name. It reads only the written ranges and the end of a file above maximumRepeatedBytes.
+func compareContent(client *stripefs.Client, name string, file stripefs.Entry, expected *fileContent) error {
+	ranges := [][2]int{{0, expected.size + 1}}
+	if expected.size > maximumRepeatedBytes {
+		ranges = [][2]int{{expected.size - pageSize, pageSize + 1}}
+		for _, extent := range expected.extents {
+			ranges = append(ranges, [2]int{min(extent.offset, expected.size), len(extent.data)})
+		}
+	}
+	for _, read := range ranges {
+		data, err := client.ReadAll(file, int64(read[0]), int64(read[1]))
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(data, expected.readRange(read[0], read[1])) {
+			return newFailure(damageDataLost, name, fmt.Sprintf("its %d synced bytes", expected.size), fmt.Sprintf("%d other bytes", len(data)))
+		}
+	}
+	return nil
 }

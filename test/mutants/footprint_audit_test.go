@@ -112,10 +112,34 @@ func TestFootprintAuditComparesResultsAndRanges(t *testing.T) {
 func TestFootprintAuditCoversAResultInANewNumericField(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	edits := addResponseField("ItemCount int",
-		`if len(out.Names) > 0 && out.Names[0] == "item0" { out.ItemCount, out.Names = len(out.Names), nil }`,
-		`for item := range out.ItemCount { out.Names = append(out.Names, fmt.Sprint("item", item)) }`)
-	targetPath := buildChangedTarget(t, slices.Concat(narrowListingEdits, edits)...)
-	testutil.ExpectKnownBug(t, "the audit takes each new number for a statistic",
-		compareCheckStatus(t, exitFailed, "--target", targetPath, writeWorkload(t, listingRaceScript)))
+	const countStatement = `if len(out.Names) > 0 && out.Names[0] == "item0" { out.ItemCount, out.Names = len(out.Names), nil }`
+	const listStatement = `for item := range out.ItemCount { out.Names = append(out.Names, fmt.Sprint("item", item)) }`
+	// The root's lookup of /in tells the client whether its cached listing is current.
+	cacheEdits := append(addResponseField("Version int",
+		`if in.Operation != opLookup && in.Operation != opList { versions[0]++ }; out.Version = versions[0]`, ""),
+		overlay.Edit{File: remoteSourceFile, Old: `var requestCount int;`, New: `var requestCount int; var versions [1]int;`},
+		overlay.Edit{File: "stripefs/client.go", Old: `simulation *simulation`, New: "simulation *simulation\ncachedNames []string\ncachedID ID\ncachedVersion int"},
+		overlay.Edit{File: "stripefs/client.go", Function: "List", Old: `out, err := c.callMetadata(request{Operation: opList, ID: directory})`,
+			New: `out, err := c.callMetadata(request{Operation: opLookup, ID: directory, Name: "version"})
+			if err == nil && out.Version > 0 && out.Version == c.cachedVersion && directory == c.cachedID { return c.cachedNames, nil }
+			out, err = c.callMetadata(request{Operation: opList, ID: directory})
+			c.cachedNames, c.cachedID, c.cachedVersion = out.Names, directory, out.Version`},
+	)
+	checkChangedBuilds(t, []changedBuild{
+		{
+			name: "count-of-names", script: listingRaceScript, title: "check",
+			edits: slices.Concat(narrowListingEdits, addResponseField("ItemCount int", countStatement, listStatement)),
+		},
+		{
+			name: "count-that-the-client-method-uses", script: listingRaceScript, title: "check",
+			edits: slices.Concat(narrowListingEdits, addResponseField("ItemCount int", countStatement, ""),
+				newEdit("stripefs/client.go", "List", "return out.Names", listStatement+"; return out.Names"),
+				newEdit("stripefs/client.go", "", `"errors"`, `"errors"; "fmt"`)),
+		},
+		{name: "version-of-a-cache", script: listingRaceScript, title: "check", edits: cacheEdits},
+		{
+			name: "statistics-in-a-slice-and-a-string", script: independentRanksScript,
+			edits: addResponseField("Counts []int\nStatus string", `out.Counts, out.Status = []int{requestCount}, fmt.Sprint("requests: ", requestCount)`, ""),
+		},
+	})
 }
