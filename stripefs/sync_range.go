@@ -5,8 +5,7 @@ import (
 	"lakemoor.example/crashcut/sdk/instrument"
 )
 
-// SyncRange makes the size of the file and the length bytes at offset durable, as a write with O_DSYNC does.
-func (f *File) SyncRange(offset, length int64) error {
+func (f fileCalls) SyncRange(offset, length int64) error {
 	sync := func(client *Client) error { return client.SyncRange(f.entry, offset, length) }
 	details := instrument.Call{Name: "sync_range", FileID: f.handle, Offset: offset, Length: length}
 	return f.session.TraceCall(details, f.describeCall(sync))

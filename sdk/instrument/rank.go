@@ -55,6 +55,12 @@ func ConnectRank() (Rank, error) {
 	return rank, nil
 }
 
+// IsProcessRank reports whether rank is a result of ConnectRank.
+func IsProcessRank(rank Rank) bool {
+	_, isRemote := rank.(*remote.Rank)
+	return isRemote
+}
+
 // GetCallerSite returns the line of a calling Go function; skip is as for runtime.Caller. The result
 // does not depend on the directory that the program was built in.
 func GetCallerSite(skip int) Site { return callsite.GetCaller(skip + 1) }

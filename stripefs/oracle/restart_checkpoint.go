@@ -17,7 +17,6 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/stripefs"
-	"lakemoor.example/crashcut/stripefs/workload"
 )
 
 // describedChildCount is the number of names per subdirectory of a checkpoint that give features.
@@ -219,7 +218,7 @@ func (r *checkpointRestart) saveStep(session *stripefs.Session, number int64, ke
 func (r *checkpointRestart) saveData(session *stripefs.Session, number int64, keep int, data []byte) error {
 	options := checkpoint.Options{Directory: r.directory.path, Step: number, Layout: r.getLastStep().getLayout(), Keep: keep}
 	session.SetNextSite(record.GetFunctionSite(checkpoint.Save))
-	amendOptions := workload.NewOptionsAmender(session, options)
+	amendOptions := checkpoint.NewOptionsAmender(session, options)
 	session.SetCallAmender(func(call *record.Call) {
 		amendOptions(call)
 		r.retention.addCall(number, call)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 	"go.starlark.net/starlark"
@@ -40,11 +39,8 @@ func (c caller) traceCall(details record.Call, call func(*record.Call) error) (e
 	c.beginCheckedCall(&details)
 	tracedErr := c.session.TraceRequestedCall(details, func(traced *record.Call) error {
 		err = lendData(details, func() error { return call(traced) })
-		// A write to a removed file has reached the chunks, and a crash that loses the removal shows its data.
-		if details = *traced; details.Name == "write" && errors.Is(err, syscall.ESTALE) {
-			return nil
-		}
-		return err
+		details = *traced
+		return stripefs.FilterRecordedError(details.Name, err)
 	})
 	c.endCheckedCall(&details, tracedErr == nil)
 	return err
@@ -79,48 +75,30 @@ func (c caller) openFile(name, filePath string, open func() (*stripefs.File, err
 	return opened, err
 }
 
-// callOnPath is traceCall for the other calls on paths. If the build reports no IDs, it looks up those of a call that changes no
-// name, and returns an error for any other.
+// callOnPath is traceCall for the other calls on paths.
 func (c caller) callOnPath(details record.Call, call func() error) error {
 	if details.Path = CleanPath(details.Path); details.Name == "rename" {
 		details.NewPath = CleanPath(details.NewPath)
 	}
 	return c.traceCall(details, func(details *record.Call) error {
-		if err := call(); err != nil || details.FileID != 0 {
-			return err
+		err := call()
+		if err == nil {
+			err = c.session.AddMissingIDs(details)
 		}
-		if details.Name != "fsync_dir" && details.Path != details.NewPath {
-			return record.LimitError{Message: fmt.Sprintf("the build has returned from io.%s of %s without Session.TraceCall", details.Name, details.Path)}
+		if errors.Is(err, stripefs.ErrUntracedChange) {
+			return record.LimitError{Message: fmt.Sprintf("the build has returned from io.%s of %s %v", details.Name, details.Path, stripefs.ErrUntracedChange)}
 		}
-		named, err := c.session.GetClient().LookupPath(details.Path)
-		parent, parentErr := c.session.GetClient().LookupPath(path.Dir(details.Path))
-		details.FileID, details.DirectoryID, details.NewDirectoryID = uint64(named.ID), uint64(parent.ID), uint64(parent.ID)
-		return errors.Join(err, parentErr)
+		return err
 	})
 }
 
 // saveWithRecord is checkpoint.Save, whose record has the arguments of the caller.
 func (c caller) saveWithRecord(data []byte, options checkpoint.Options) error {
-	session := c.session
-	expected := record.Call{Name: "checkpoint", Path: path.Clean(options.Directory), Offset: options.Step, Data: data}
-	site, amendOptions := session.GetNextSite(), NewOptionsAmender(session, options)
-	session.SetCallAmender(func(call *record.Call) {
-		if call.Name == expected.Name {
-			call.Path, call.Offset, call.Data = expected.Path, expected.Offset, expected.Data
-		}
-		amendOptions(call)
-	})
-	defer session.SetCallAmender(nil)
-	return lendData(expected, func() error {
-		hasRecord, err := session.RunLibraryCall(expected.Name, c.beginLibraryCall, func() error { return checkpoint.Save(session, data, options) })
-		if err != nil {
-			session.SetNextSite(record.Site{})
+	return lendData(record.Call{Name: "checkpoint", Data: data}, func() error {
+		save := func() error { return checkpoint.Save(c.session, data, options) }
+		if err := checkpoint.TraceSave(c.session, data, options, c.beginLibraryCall, save); err != nil {
 			return checkpointError{err}
 		}
-		if hasRecord {
-			return nil
-		}
-		session.SetNextSite(site)
-		return session.TraceCall(expected, func(*record.Call) error { return nil })
+		return nil
 	})
 }

@@ -3,6 +3,7 @@ package mutants
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -264,16 +265,54 @@ func TestWrongReadAfterACheckpointIsAFinding(t *testing.T) {
 	}
 }
 
+// callingProgramEdits let examples/goprogram publish a file before its first Save.
+var callingProgramEdits = slices.Concat(
+	newEdit("examples/goprogram/main.go", "", `"log"`, `"errors"; "log"; "os"`),
+	newEdit("examples/goprogram/main.go", "runModel", `restored, field, err :=`, `name := "/input/" + os.Args[1] + fmt.Sprint(session.GetRank())
+		file, err := session.Create(name+".tmp", stripefs.GetDefaultLayout())
+		if err == nil {
+			err = errors.Join(file.WriteAt([]byte("content"), 0), file.Sync(), file.Close(), session.Rename(name+".tmp", name), session.SyncDirectory("/input"))
+		}
+		if err != nil {
+			return err
+		}
+		restored, field, err :=`),
+)
+
+// The edits of session.go and save.go break one call, before its record, for each argument of the program but "correct".
 func TestCallThatABuildChangesBeforeItsRecordFailsAGoProgram(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	edits := newEdit(saveFile, "Save", "details := ", "if len(data) > 0 && session.GetRank() == 1 { data = data[:len(data)-1] }; details := ")
+	edits := slices.Concat(callingProgramEdits, []overlay.Edit{
+		{File: sessionSourceFile, Old: `"errors"`, New: `"errors"; "os"`},
+		{File: saveFile, Old: `"errors"`, New: `"errors"; "os"`},
+		{File: saveFile, Function: "Save", Old: `details := `, New: `
+			if os.Args[1] == "short-save" && len(data) > 0 && session.GetRank() == 1 { data = data[:len(data)-1] }
+			if os.Args[1] == "skipped-save" && options.Step == 3 { return nil }
+			if os.Args[1] == "smaller-keep" { options.Keep = 1 }
+			details := `},
+		prependStatements("Sync", `Sync() error {`, `if os.Args[1] == "skipped-sync" && f.session.GetRank() == 1 { return nil }`),
+		prependStatements("SyncDirectory", `name string) error {`, `if os.Args[1] == "skipped-directory-sync" && name == "/input" { return nil }`),
+		prependStatements("WriteAt", `(err error) {`, `if os.Args[1] == "short-write" && string(data) == "content" { data = data[:3] }`),
+		prependStatements("Close", `Close() error {`, `if os.Args[1] == "truncating-close" && path.Dir(f.path) == "/input" { _ = f.Truncate(1) }
+			if os.Args[1] == "correct" { _ = f.Sync() }`),
+	})
 	targetPath := buildChangedTarget(t)
 	programPath, tracePath := targetPath+".program", targetPath+".trace"
 	if err := overlay.Build(t.Context(), "./examples/goprogram", edits, programPath); err != nil {
 		t.Fatal(err)
 	}
-	runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "2", "--output", tracePath,
-		writeWorkload(t, "def setup(io):\n    io.mkdir('/input')\n"), "--", programPath)
-	testutil.ExpectKnownBug(t, "only the build traces the calls of a Go program", compareCheckStatus(t, exitFailed, "--target", targetPath, tracePath))
+	scriptPath := writeWorkload(t, "def setup(io):\n    io.mkdir('/input')\n")
+	for _, argument := range []string{
+		"correct", "short-save", "skipped-save", "smaller-keep", "skipped-sync", "skipped-directory-sync", "short-write", "truncating-close",
+	} {
+		runCrashcut(t, exitPassed, "record", "--target", targetPath, "--ranks", "2", "--output", tracePath, scriptPath, "--", programPath, argument)
+		expectedStatus := exitFailed
+		if argument == "correct" {
+			expectedStatus = exitPassed
+		}
+		if err := compareCheckStatus(t, expectedStatus, "--fail-fast", "--target", targetPath, tracePath); err != nil {
+			t.Errorf("%s: %v", argument, err)
+		}
+	}
 }

@@ -48,7 +48,7 @@ func TestCodeThatTheOracleReliesOnIsJudged(t *testing.T) {
 		},
 		{
 			name: "sync-of-another-rank-returns-untraced", script: foreignSyncScript, title: "durable data lost",
-			edits: []overlay.Edit{{File: sessionSourceFile, Old: `func (f *File) Sync() error {`, New: `func (f *File) Sync() error { if f.session.GetRank() == 1 { return nil };`}},
+			edits: []overlay.Edit{{File: sessionSourceFile, Old: `func (f fileCalls) Sync() error {`, New: `func (f fileCalls) Sync() error { if f.session.GetRank() == 1 { return nil };`}},
 		},
 		{
 			name: "save-traces-shorter-data", script: sharedStepScript, title: "checkpoint corrupt",
