@@ -4,7 +4,11 @@
 - **Symptom:** `PASSED` for a `stripefs serve` or a `stripefs recover` that emptied each moved file.
 - **Cause:** only `StartProcess` counts syncs and records moves, and only the command ran `CheckDiskAges` and `AcceptDisks`.
 - **Fix:** the command is now `RecoverCluster`. The scenario `processes` makes each kind of call on servers from `StartProcess`, and compares all files after the calls, after
-  that recovery and after a clean stop. It does not make the workload's calls, and has only [one power loss](builds-process-power-loss.md): those servers are not
+  that recovery and after a clean stop. It has only [one power loss](builds-process-power-loss.md): those servers are not
   deterministic, and their further syncs would hide missing ones.
 - **Cost:** a few hundredths of a second, which the jobs of a build share.
-- **Test:** `TestCodeThatTheOracleReliesOnIsJudged`.
+- **Second bug:** that scenario has fixed calls, so a bug that needs the script's layout, names or offsets passed.
+- **Its fix:** the scenario `processes-workload` repeats the changes of the first execution there, also with the directories of a rename apart. A model judges whichever calls it makes,
+  so it needs no schedule, and may omit calls. A trace has no layouts, so they come from the stored entries; a build with another format gets the default layout.
+- **Its cost:** COST
+- **Test:** `TestCodeThatTheOracleReliesOnIsJudged`, `TestCodeOfServeIsJudgedOnTheCallsOfTheScript`.

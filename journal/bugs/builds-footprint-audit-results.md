@@ -7,7 +7,10 @@
 - **Fix:** it compares `ExtractResult`, which omits what the client ignores: the length of a hole, a size below the request's offset, and numbers in new fields. A change
   then needs the conflict that the search itself would see. Footprints name their removed objects. A read is also repeated after a conflicting request to another
   server, which would otherwise excuse the next change.
-- **Still open:** the audit cannot tell a directory's version from a number that the client uses. New fields of other types are compared, so a string that differs in
-  each response still adds conflicts.
-- **Cost:** more repeated reads on a build with a new operation, within the same limit.
-- **Test:** `TestFootprintAuditComparesResultsAndRanges`; `TestFootprintAuditCoversAResultInANewNumericField` is expected to fail.
+- **Second bug:** that rule took each number in a new field for a statistic, and each string or slice for a result. So a listing that the client built from a count, or validated
+  with a version, passed with a narrow footprint, and a correct build with a status text lost its verdict.
+- **Its fix:** the type no longer matters. If only new fields differ, `HasSameResult` runs the build's client on made-up responses, once with the earlier values and once with a
+  change to the later ones. The field is a result if a lookup, listing, size or read then returns something else. The made-up data changes in each round, which shows a cache.
+  Every field counts if these reads never send the operation, so a statistic in the response to such an operation adds conflicts.
+- **Cost:** more repeated reads on a build with a new operation, within the same limit. About 400 requests without servers per changed statistic.
+- **Test:** `TestFootprintAuditComparesResultsAndRanges`, `TestFootprintAuditCoversAResultInANewNumericField`.

@@ -6,6 +6,6 @@
 - **Fix:** before the search, each read of the first schedule is repeated after each request to its server. If its response changes although no footprint since conflicts
   with it, requests of those two shapes conflict in the whole search. More conflicts only add schedules, so a harmless change, such as a replica that becomes
   clean, costs time and gives no finding.
-- **Cost:** up to two more recordings of at most 1,024 steps per unit that searches the schedules of several ranks. A conflict between two changes
-  and a read that only another schedule makes are still tested only by the races.
+- **Cost:** up to two more recordings of at most 1,024 steps per unit that searches the schedules of several ranks. [Conflicts between changes](builds-footprint-audit-changes.md) have their own entry.
+  A read that only another schedule makes is still tested only by the races.
 - **Test:** `TestNarrowFootprintHidesNoRaceOfSeveralPreemptions`.

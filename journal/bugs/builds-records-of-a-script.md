@@ -9,6 +9,6 @@
   The model of `restart` also follows `setup` and `run`. It predicts a read only if the earlier changes of different ranks are separated by barriers or commute, and no other rank
   changes that object between the same barriers. Every schedule then has that result, also with a client cache. A wrong result adds a call to the trace, at which the oracle fails,
   so earlier traces and those of correct builds are unchanged.
-- **Open:** Go programs call the build directly. The model stops at a `Save`, because a library may change any path at any time.
+- **Later fixes:** [Go programs](builds-records-of-a-go-program.md), and [reads after a `Save` or a race](builds-reads-after-a-checkpoint.md).
 - **Cost:** within the noise: 30 scripts of a coordinated night and the examples took 97 core-seconds against 102. A judged read builds its expected bytes once.
 - **Test:** `TestRecordsAreThoseOfTheScript`, `TestResultsInRunAreJudged`, `TestUnchangedBuildHasNoWrongResult` (once run with 20,000 seeds).
