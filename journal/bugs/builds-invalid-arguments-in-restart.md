@@ -6,5 +6,6 @@
 - **Fix:** the model now has the client's refusals of a NUL, a path that is too long before it is cleaned, a negative or too large read, and an invalid layout. The record
   of a call lacks the last two, so the interpreter reports them after the call. They excuse only the refusal of that call, and a build that accepts them deviates.
   The model has no limit for one write, which needs over 1 GiB for one storage server.
-- **Cost:** none. An invalid layout and a read above 1 GiB are still `UNKNOWN`, because the search of second crashes has no model of them.
-- **Test:** `TestInvalidArgumentsInRestartHaveAVerdict`; `TestInvalidLayoutInRestartHasAVerdict` is expected to fail.
+  Inside `io.attempt`, the lazy evaluator raises `EINVAL` for an invalid layout, so the search of second crashes covers it.
+- **Cost:** none. A read above 1 GiB is still `UNKNOWN`, because that search has no model of it.
+- **Test:** `TestInvalidArgumentsInRestartHaveAVerdict`, `TestInvalidLayoutInRestartHasAVerdict`.

@@ -117,6 +117,8 @@ type restartedCluster struct {
 	failedErrno syscall.Errno
 	// failedCallSite is the line that made the first client call which failed.
 	failedCallSite record.Site
+	// unfinishedCall, unless nil, has caused any error of the recorder, such as a deadlock.
+	unfinishedCall *unfinishedCall
 	// limitsWaits applies scenarioWaitLimit also outside a Save.
 	limitsWaits bool
 	// hasProductionServers selects recordProductionJob.
@@ -153,6 +155,9 @@ func (c *restartedCluster) recordUse(rankCount int, prepare func() error, run fu
 			return run(stripefs.NewSession(&errorLoggingRank{Rank: rank, cluster: c}))
 		},
 	})
+	if call := c.unfinishedCall; call != nil && !errors.Is(err, task.ErrLongWait) {
+		err = attributeError(wrapError(err, damageUnusable, call.path), call.method)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,12 @@ type checkedClient struct {
 	err                      error
 }
 
+// unfinishedCall has the arguments of a runCall that has not succeeded.
+type unfinishedCall struct {
+	path   string
+	method any
+}
+
 // runCall runs call, which uses method of stripefs.Client. The trace and a failure name that method.
 func (c *checkedClient) runCall(name string, method any, call func() error) {
 	if c.err != nil {
@@ -36,7 +42,11 @@ func (c *checkedClient) runCall(name string, method any, call func() error) {
 	site := record.GetFunctionSite(method)
 	c.session.SetNextSite(site)
 	c.failedErrno = 0
+	c.unfinishedCall = &unfinishedCall{name, method}
 	err := call()
+	if err == nil {
+		c.unfinishedCall = nil
+	}
 	if errors.Is(err, c.failedErrno) {
 		site = c.failedSite
 	}

@@ -37,7 +37,7 @@ func (h *history) describeRestart(loaded *workload.Script) check.Restart {
 	}
 	return check.Restart{
 		Function: function, ArgumentLists: argumentLists, InterpretReadOnly: interpretReadOnly,
-		Interpret: interpret, AcceptsCreate: workload.AcceptsCreate, SaveCheckpoint: saveSimulatedCheckpoint,
+		Interpret: interpret, ValidateCreate: workload.ValidateCreate, SaveCheckpoint: saveSimulatedCheckpoint,
 	}
 }
 

@@ -263,7 +263,9 @@ func (m *runModel) endNameChange(rank int, call *record.Call, isSuccessful bool)
 		names = append(names, call.NewPath)
 	}
 	isUnknown := slices.ContainsFunc(names, func(name string) bool { return m.isUnknownPath(name) || !isAddition && m.unknownSubtrees[name] })
-	isRacing := slices.ContainsFunc(names, func(name string) bool { return m.racesWithPath(rank, name) || m.subtreeChanges.hasOtherRank(name, rank) })
+	isRacing := slices.ContainsFunc(names, func(name string) bool {
+		return m.racesWithPath(rank, name) || m.subtreeChanges.hasOtherRank(name, rank)
+	})
 	switch {
 	case !isSuccessful && (isUnknown || isRacing):
 	case isUnknown:

@@ -170,10 +170,13 @@ func (s *Script) ListRestartArguments() []starlark.Tuple {
 	return lists
 }
 
-// AcceptsCreate reports whether the arguments of io.create are well formed, and give a valid layout.
-func AcceptsCreate(positional starlark.Tuple, keywords []starlark.Tuple) bool {
+// ValidateCreate returns an error unless the arguments of io.create are well formed, and syscall.EINVAL for an invalid layout.
+func ValidateCreate(positional starlark.Tuple, keywords []starlark.Tuple) error {
 	_, layout, err := unpackCreate(func(pairs ...any) error { return starlark.UnpackArgs("create", positional, keywords, pairs...) })
-	return err == nil && layout.Validate() == nil
+	if err != nil {
+		return err
+	}
+	return layout.Validate()
 }
 
 // SaveCheckpoint is io.checkpoint on session. It returns errors.ErrUnsupported if the arguments are not well formed.

@@ -2,7 +2,6 @@ package mutants
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/mutants/overlay"
@@ -53,15 +52,22 @@ func TestInvalidArgumentsInRestartHaveAVerdict(t *testing.T) {
 func TestInvalidLayoutInRestartHasAVerdict(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	scriptPath := writeWorkload(t, `
+	const scriptFormat = `
 def run(io, rank):
     io.mkdir("/a")
 def restart(io):
-    io.attempt(io.create, "/b", stripe_count = 0)
-`)
-	limits := fmt.Sprint(runCheck(t, exitUnknown, "--skip-fix-tests", scriptPath)[0].Unexplorable)
-	if strings.Contains(limits, "another outcome on the build") {
-		t.Fatalf("the unexplorable states are %s, expected no deviation of the build", limits)
-	}
-	testutil.ExpectKnownBug(t, "the class engine has no model of an invalid layout", compareCheckStatus(t, exitPassed, scriptPath))
+    if %s:
+        fail("the result of the create is wrong")
+def check(io):
+    %s
+`
+	const hasNoFile = `not io.exists("/b") or fail("/b exists")`
+	const dependentCreate = `(io.attempt(io.create, "/b", stripe_count = len(io.list_dir("/")) and 1) != None) == io.exists("/b")`
+	checkChangedBuilds(t, []changedBuild{
+		{name: "count", script: fmt.Sprintf(scriptFormat, `io.attempt(io.create, "/b", stripe_count = 0) != "invalid argument"`, hasNoFile)},
+		{name: "size-in-a-missing-directory", script: fmt.Sprintf(scriptFormat, `io.attempt(io.create, "/a/b", 1, 5) != "invalid argument"`, hasNoFile)},
+		{name: "count-depends-on-the-crash", script: fmt.Sprintf(scriptFormat, dependentCreate, "pass")},
+		{name: "valid-after-some-crashes", script: fmt.Sprintf(scriptFormat, dependentCreate, hasNoFile), title: "check"},
+		{name: "unhandled", script: fmt.Sprintf(scriptFormat, `not io.exists("/a") and not io.create("/b", stripe_count = 0)`, "pass"), title: "restart"},
+	})
 }

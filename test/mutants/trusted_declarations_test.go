@@ -90,3 +90,13 @@ func TestCodeOfServeIsJudgedOnTheCallsOfTheScript(t *testing.T) {
 		},
 	})
 }
+
+func TestDeadlockInAScenarioNamesTheCallOfTheBuild(t *testing.T) {
+	testutil.SkipLongTest(t)
+	t.Parallel()
+	checkChangedBuilds(t, []changedBuild{{
+		name: "sync-range", script: "def run(io, rank):\n    io.mkdir('/a')\n", title: `in stripefs\.Client\.SyncRange$`,
+		edits: newEdit(remoteSourceFile, "StartServer", `out.setError(handler.`,
+			`if in.Operation == opSyncRange { host.WaitUntil(func() bool { return false }) }; out.setError(handler.`),
+	}})
+}

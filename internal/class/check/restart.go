@@ -30,8 +30,8 @@ type Restart struct {
 	Interpret func(view fsview.View) error
 	// InterpretReadOnly, unless nil, is Interpret without servers. In place of a change it returns the limit fsview.NeedsServersReason.
 	InterpretReadOnly func(view fsview.View) error
-	// AcceptsCreate reports whether io.create accepts these arguments.
-	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// ValidateCreate is that of lazy.RestartOptions.
+	ValidateCreate func(positional starlark.Tuple, keywords []starlark.Tuple) error
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
 	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
 	// Group, unless nil, confines the restart and the check. ArgumentLists then has one element per rank.
@@ -112,7 +112,7 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 			restart.Group.isDependent = restart.Group.owners == nil
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
-		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, SaveCheckpoint: restart.SaveCheckpoint}
+		options := lazy.RestartOptions{ValidateCreate: restart.ValidateCreate, SaveCheckpoint: restart.SaveCheckpoint}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
 			restart.Group.isDependent = true

@@ -51,7 +51,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 			restart, group = c.DivideRestart(restart), c.NewRankGroup(ranks)
 		}
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: group.getFilter()}
-		options := lazy.RestartOptions{AcceptsCreate: restart.AcceptsCreate, SaveCheckpoint: restart.SaveCheckpoint, Crash: crash}
+		options := lazy.RestartOptions{ValidateCreate: restart.ValidateCreate, SaveCheckpoint: restart.SaveCheckpoint, Crash: crash}
 		if group != nil && len(restart.ArgumentLists) == 1 && !c.confineListing(group, &call, &options) {
 			group.isDependent = true
 		}

@@ -20,8 +20,8 @@ const restartStepsPerCall = 100
 
 // RestartOptions is what the evaluator cannot know about the function restart.
 type RestartOptions struct {
-	// AcceptsCreate reports whether the stock io.create accepts these arguments.
-	AcceptsCreate func(positional starlark.Tuple, keywords []starlark.Tuple) bool
+	// ValidateCreate returns the error of the stock io.create for these arguments alone. That for a layout is syscall.EINVAL.
+	ValidateCreate func(positional starlark.Tuple, keywords []starlark.Tuple) error
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
 	SaveCheckpoint func(simulate fsview.Simulator, positional starlark.Tuple, keywords []starlark.Tuple) error
 	// Crash, unless nil, interrupts restart, which then runs again.
@@ -154,10 +154,19 @@ func (e *evaluator) callRestartMethod(builtin *starlark.Builtin, positional []va
 	case name == "checkpoint":
 		return e.callCheckpoint(positional, keywords)
 	case name == "create" && len(positional)+len(keywords) > 1:
-		e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
-			e.abandonWhere(newCondition(!e.restart.AcceptsCreate(operands[:len(positional)], listKeywords(operands[len(positional):]))))
-			return starlark.None, nil
+		hasInvalidLayout := e.applyStock(flattenArguments(positional, keywords), func(operands []value) (value, error) {
+			err := e.restart.ValidateCreate(operands[:len(positional)], listKeywords(operands[len(positional):]))
+			e.abandonWhere(newCondition(err != nil && (!errors.Is(err, syscall.EINVAL) || e.restart.attemptFrame == nil)))
+			return starlark.Bool(err != nil), nil
 		})
+		method.call = func(e *evaluator, arguments []value) value {
+			return e.forkOnStock(hasInvalidLayout, func(isInvalid value) value {
+				if isInvalid == starlark.True {
+					return e.raiseError(syscall.EINVAL)
+				}
+				return e.callCreate(arguments)
+			})
+		}
 	}
 	arguments := make([]value, len(method.parameters))
 	var pairs []any
