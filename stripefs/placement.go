@@ -23,6 +23,13 @@ func (c *Client) MkdirOnServer(name string, server int) (Change, error) {
 	return c.Mkdir(name)
 }
 
+// CreateOnServer is Create for a file whose first stripe is on the given storage server, counted from 0.
+func (c *Client) CreateOnServer(name string, layout Layout, server int) (Change, error) {
+	c.placement = RootID + ID(server)*idsPerSequenceNumber
+	defer func() { c.placement = 0 }()
+	return c.Create(name, layout)
+}
+
 // applyPlacement returns a new ID with the server of placement, unless that is 0.
 func (id ID) applyPlacement(placement ID) ID {
 	if placement == 0 {
@@ -42,8 +49,7 @@ func (s *Session) makePlacedDirectory(name string) (Change, error) {
 // createPlacedFile is Create for a file that starts on the storage server that the recorded execution selects, if it selects one.
 func (s *Session) createPlacedFile(name string, layout Layout) (Change, error) {
 	if server, isPlaced := instrument.GetFilePlacement(s.rank, path.Clean(name)); isPlaced {
-		s.client.placement = RootID + ID(server)*idsPerSequenceNumber
-		defer func() { s.client.placement = 0 }()
+		return s.client.CreateOnServer(name, layout, server)
 	}
 	return s.client.Create(name, layout)
 }

@@ -10,5 +10,7 @@
 - **Second bug:** that scenario has fixed calls, so a bug that needs the script's layout, names or offsets passed.
 - **Its fix:** the scenario `processes-workload` repeats the changes of the first execution there, also with the directories of a rename apart. A model judges whichever calls it makes,
   so it needs no schedule, and may omit calls. A trace has no layouts, so they come from the stored entries; a build with another format gets the default layout.
+- **Failed attempt:** bugs of the code that all servers share then had a second finding, which named `StartProcess`. Files now start on their recorded servers, and a failure counts only if the
+  same calls pass on the servers of a recording.
 - **Its cost:** COST
 - **Test:** `TestCodeThatTheOracleReliesOnIsJudged`, `TestCodeOfServeIsJudgedOnTheCallsOfTheScript`.

@@ -34,19 +34,26 @@ type callRepeater struct {
 
 func (h *history) checkWorkloadOnProcesses(task.Restart) (*trace.Trace, error) {
 	for _, directoryServers := range h.listDirectoryPlacements() {
-		c, err := h.newProcessCluster()
-		if err != nil {
-			return nil, err
-		}
-		r := &callRepeater{processCluster: c, directoryServers: directoryServers, layouts: h.findLayouts(), handles: map[uint64]stripefs.Entry{}}
-		if err := c.checkPowerLoss(r.repeatCalls); err != nil {
+		// A bug that the recorded servers have too needs the final syncs, or else the exploration reports it with its cause.
+		if err := h.repeatWorkload(directoryServers, false); err != nil && h.repeatWorkload(directoryServers, true) == nil {
 			return new(trace.Trace), err
-		}
-		if c.restartCleanly(); c.err != nil {
-			return new(trace.Trace), c.err
 		}
 	}
 	return new(trace.Trace), nil
+}
+
+func (h *history) repeatWorkload(directoryServers map[uint64]int, hasRecordedServers bool) error {
+	c, err := h.newProcessCluster()
+	if err != nil {
+		return err
+	}
+	c.hasRecordedServers = hasRecordedServers
+	r := &callRepeater{processCluster: c, directoryServers: directoryServers, layouts: h.findLayouts(), handles: map[uint64]stripefs.Entry{}}
+	if err := c.checkPowerLoss(r.repeatCalls); err != nil || hasRecordedServers {
+		return err
+	}
+	c.restartCleanly()
+	return c.err
 }
 
 // findLayouts returns those of the entries that the servers have stored as attributes. The calls of a stored trace have none.
@@ -146,7 +153,8 @@ func (r *callRepeater) makeCall(call *trace.Call) (err error) {
 		_, err = client.MkdirOnServer(call.Path, r.directoryServers[call.FileID])
 	case "create":
 		var created stripefs.Change
-		created, err = client.Create(call.Path, cmp.Or(r.layouts[call.FileID], stripefs.GetDefaultLayout()))
+		layout := cmp.Or(r.layouts[call.FileID], stripefs.GetDefaultLayout())
+		created, err = client.CreateOnServer(call.Path, layout, stripefs.GetPlacement().GetFirstStorage(call.FileID))
 		r.handles[call.FileID] = created.Entry
 	case "unlink":
 		_, err = client.Unlink(call.Path)

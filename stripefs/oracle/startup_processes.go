@@ -24,6 +24,8 @@ type processCluster struct {
 	disks         []disk.Disk
 	stopFunctions []func() error
 	limitedRank   *waitLimitingRank
+	// hasRecordedServers selects the servers and the recovery of a recording, for comparison.
+	hasRecordedServers bool
 }
 
 func (h *history) newProcessCluster() (*processCluster, error) {
@@ -85,7 +87,12 @@ func (c *processCluster) checkPowerLoss(makeChanges func([]disk.Disk) error) err
 
 // recoverProcesses abandons the servers, and starts others after RecoverCluster. A difference from c.model names function.
 func (c *processCluster) recoverProcesses(function any) {
-	c.runCall("/", stripefs.RecoverCluster, func() error { return stripefs.RecoverCluster(c.disks, false) })
+	c.runCall("/", stripefs.RecoverCluster, func() error {
+		if c.hasRecordedServers {
+			return stripefs.Recover(c.disks)
+		}
+		return stripefs.RecoverCluster(c.disks, false)
+	})
 	c.startProcesses()
 	c.compareTree("/", function)
 }
@@ -129,6 +136,9 @@ func (c *processCluster) makeSyncedChanges(disks []disk.Disk) error {
 func (c *processCluster) startProcesses() {
 	rank := new(localRank)
 	rank.StartServer = func(server int) (wire.Handler, error) {
+		if c.hasRecordedServers {
+			return c.startProductionServer(server, c.disks[server], rank)
+		}
 		host := &serverProcess{Host: rank, peers: stripefs.NewMemberNetwork(peerNetwork{rank})}
 		handler, stop, err := stripefs.StartProcess(server, c.disks[server], host, c.trace.Servers[server].Model, clusterID)
 		if err == nil {
