@@ -12,5 +12,5 @@
   so it needs no schedule, and may omit calls. A trace has no layouts, so they come from the stored entries; a build with another format gets the default layout.
 - **Failed attempt:** bugs of the code that all servers share then had a second finding, which named `StartProcess`. Files now start on their recorded servers, and a failure counts only if the
   same calls pass on the servers of a recording.
-- **Its cost:** COST
+- **Its cost:** 45.8 core-seconds against 44.5 for ten jobs of `night generate --coordinated --seed 99201`.
 - **Test:** `TestCodeThatTheOracleReliesOnIsJudged`, `TestCodeOfServeIsJudgedOnTheCallsOfTheScript`.
