@@ -1,13 +1,15 @@
 package recorder
 
 import (
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // A bounded search may lack the schedule in which a rank tolerates a timeout. This file looks for it in probes that reverse
-// one race each.
+// one race each, and then the further races that those probes have.
 
 // listRacingChanges returns, in ascending order, the changes that conflict with the observation of rank at index, apart from
 // those that precede the end of an earlier wait.
@@ -69,24 +71,66 @@ func (e steppedExecution) listFirstSteps(steps []int) []int {
 // reversal is a schedule in which the rank at reader pauses before pauseStep until each other rank has made its changes before endStep.
 type reversal struct{ reader, pauseStep, endStep int }
 
+// raceKey identifies a reversal in all executions.
+type raceKey struct {
+	reader, writer   int
+	site, changeSite Site
+	path, changePath string
+}
+
+// getRaceKey takes the step before which current pauses, and the last change that it awaits.
+func (e steppedExecution) getRaceKey(current reversal) raceKey {
+	r := e.ranks[0].recorder
+	key := raceKey{reader: current.reader, writer: -1}
+	if current.endStep > 0 {
+		paused, change := e.steps[current.pauseStep], e.steps[current.endStep-1]
+		key.site, key.path = paused.Site, r.getStepPath(paused)
+		key.writer, key.changeSite, key.changePath = change.Rank, change.Site, r.getStepPath(change)
+	} else {
+		change := e.steps[current.pauseStep]
+		key.writer, key.changeSite, key.changePath = change.Rank, change.Site, r.getStepPath(change)
+	}
+	return key
+}
+
+func (r *recorder) getStepPath(step ClassStep) string {
+	if step.Call != trace.None {
+		return r.trace.Calls[step.Call].Path
+	}
+	return step.Path
+}
+
 // listReversals returns the schedules that move an observation before the error of rank, which is no attempt to end a loop, past
 // the nearest or past all of the changes on one side that race with it. limits has, by rank, the first step that would end the
 // loop of candidate, which no reversal moves before that end.
 func (e steppedExecution) listReversals(rank *tracedRank, candidate *timeout, limits []int) (reversals []reversal) {
 	loopEnd, lastStep := rank.observations[candidate.end-1].steps[0], rank.observations[len(rank.observations)-1].steps[0]
 	for _, reader := range e.ranks {
-		if reader != rank && !slices.ContainsFunc(rank.observations, func(observed observation) bool { return !observed.isPolled }) {
+		if reader != rank && !slices.ContainsFunc(rank.observations, observation.mayDecideError) {
 			continue
 		}
 		for index, observed := range reader.observations {
-			if read := observed.steps[0]; !observed.isPolled && read <= lastStep {
+			if read := observed.steps[0]; observed.mayDecideError() && read <= lastStep {
 				endsLoop := func(change int) bool { return read <= loopEnd && change >= limits[e.steps[change].Rank] }
 				reversals = appendReversals(reversals, reader.index, read, slices.DeleteFunc(e.listRacingChanges(reader, index), endsLoop))
 			}
 		}
 	}
+	// The rank may need the changes that several of its reads have missed.
+	joint := reversal{rank.index, len(e.steps), 0}
+	for _, current := range reversals {
+		if current.reader == rank.index && current.endStep > 0 {
+			joint.pauseStep, joint.endStep = min(joint.pauseStep, current.pauseStep), max(joint.endStep, current.endStep)
+		}
+	}
+	if joint.endStep > 0 && !slices.Contains(reversals, joint) {
+		reversals = append(reversals, joint)
+	}
 	return reversals
 }
+
+// mayDecideError reports whether o is neither an attempt to end a loop, nor part of a message.
+func (o observation) mayDecideError() bool { return !o.isPolled && !o.IsMessage }
 
 // appendReversals adds the missing reversals of the step read of reader with changes, which are in ascending order.
 func appendReversals(reversals []reversal, reader, read int, changes []int) []reversal {
@@ -108,21 +152,27 @@ func appendReversals(reversals []reversal, reader, read int, changes []int) []re
 
 // isToleratedInReversal reports whether rank, which has called fail after candidate, tolerates a timeout with one of ids in a
 // reversal. If no limit of the loop is known, the other ranks also run before the loop, which may only sample its results.
-func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *timeout, ids []uint64, runProbe probeFunction) (bool, error) {
-	var lastErrorSite Site
+// isTried has the races that a caller has reversed.
+func (e steppedExecution) isToleratedInReversal(
+	rank *tracedRank, candidate *timeout, ids []uint64, isTried map[raceKey]bool, runProbe probeFunction,
+) (bool, error) {
+	var lastProbe *recorder
+	isNested := len(isTried) > 0
 	isTolerated := func(pauseStep int, newRestriction func() rankRestriction) (bool, error) {
 		probed, err := runProbe(pauseStep, newRestriction())
 		if err != nil {
 			return false, err
 		}
 		reversed, reversedRank := newSteppedExecution(probed), probed.ranks[rank.index]
-		lastErrorSite = reversedRank.getErrorSite()
+		lastProbe = probed
 		for index := range reversedRank.timeouts {
 			ended := &reversedRank.timeouts[index]
 			hasEqualID := func(level tolerance) bool {
 				return slices.ContainsFunc(reversed.listToleratedIDs(reversedRank, ended, rank.index, level), func(id uint64) bool { return slices.Contains(ids, id) })
 			}
-			if !hasEqualID(fullTolerance) {
+			if slices.ContainsFunc(reversed.listPassedTests(reversedRank, ended, rank.index), func(id uint64) bool { return slices.Contains(ids, id) }) {
+				return true, nil
+			} else if !hasEqualID(fullTolerance) {
 				continue
 			}
 			if level, err := reversed.findTolerance(reversedRank, ended, runProbe.extendProbe(pauseStep, newRestriction)); err != nil || hasEqualID(level) {
@@ -131,7 +181,7 @@ func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *tim
 		}
 		return false, nil
 	}
-	if candidate.isInferred {
+	if candidate.isInferred && !isNested {
 		newRestriction := func() rankRestriction { return newDelayRestriction(rank.index) }
 		if isFound, err := isTolerated(rank.observations[candidate.start].steps[0], newRestriction); err != nil || isFound {
 			return isFound, err
@@ -153,12 +203,33 @@ func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *tim
 			newDelayRestriction(rank.index)(r, isReady)
 		}
 	}
-	for _, current := range e.listReversals(rank, candidate, limits) {
+	// The third lets them succeed only after the last read before the error.
+	lastRead := rank.observations[len(rank.observations)-1]
+	preferUntilLastRead := func(r *recorder, isReady []bool) {
+		if slices.ContainsFunc(r.ranks[rank.index].observations, func(observed observation) bool {
+			return observed.site == lastRead.site && observed.hasSameRequest(lastRead)
+		}) {
+			newDelayRestriction(rank.index)(r, isReady)
+		} else {
+			preferRank(r, isReady)
+		}
+	}
+	restrictions := []rankRestriction{preferRank, preferUntilTimeout}
+	if candidate.end < len(rank.observations) {
+		restrictions = append(restrictions, preferUntilLastRead)
+	}
+	isCovered := maps.Clone(isTried)
+	reversals := slices.DeleteFunc(e.listReversals(rank, candidate, limits), func(current reversal) bool {
+		key := e.getRaceKey(current)
+		isTried[key] = true
+		return isCovered[key]
+	})
+	for _, current := range reversals {
 		currentLimits := limits
 		if current.pauseStep > lastAttempt.steps[0] {
 			currentLimits = e.listFirstSteps(nil)
 		}
-		for _, restrictRanks := range []rankRestriction{preferRank, preferUntilTimeout} {
+		for _, restrictRanks := range restrictions {
 			if current.reader != rank.index {
 				restrictRanks = e.newReaderRestriction(current, limits, restrictRanks)
 			}
@@ -166,9 +237,21 @@ func (e steppedExecution) isToleratedInReversal(rank *tracedRank, candidate *tim
 			if isFound, err := isTolerated(current.pauseStep, newRestriction); err != nil || isFound {
 				return isFound, err
 			}
-			if lastErrorSite == rank.getErrorSite() {
-				break
+			reversed := lastProbe.ranks[rank.index]
+			if reversed.getErrorSite() != rank.getErrorSite() {
+				continue
 			}
+			index := slices.IndexFunc(reversed.timeouts, func(ended timeout) bool {
+				return describeAttempt(reversed.observations[ended.end-1]) == describeAttempt(lastAttempt)
+			})
+			if index >= 0 {
+				runNested := runProbe.extendProbe(current.pauseStep, newRestriction)
+				isFound, err := newSteppedExecution(lastProbe).isToleratedInReversal(reversed, &reversed.timeouts[index], ids, isTried, runNested)
+				if err != nil || isFound {
+					return isFound, err
+				}
+			}
+			break
 		}
 	}
 	return false, nil
@@ -188,24 +271,28 @@ func (runProbe probeFunction) extendProbe(pauseStep int, newRestriction func() r
 	}
 }
 
-// newReversalRestriction lets each rank but current.reader make its changes of current that precede its element of limits, and
-// then applies restrictRanks.
+// newReversalRestriction lets each rank but current.reader make its changes of current that precede its element of limits, in their
+// order in e, and then applies restrictRanks.
 func (e steppedExecution) newReversalRestriction(current reversal, limits []int, restrictRanks rankRestriction) rankRestriction {
-	changeCounts, countedStep := make([]int, len(e.ranks)), current.pauseStep
+	var writers []int
 	for index, step := range e.steps[:current.endStep] {
 		if index >= current.pauseStep && step.isChange && step.Rank != current.reader && index < limits[step.Rank] {
-			changeCounts[step.Rank]++
+			writers = append(writers, step.Rank)
 		}
 	}
+	countedStep := current.pauseStep
 	return func(r *recorder, isReady []bool) {
 		for ; countedStep < len(r.stepper.steps); countedStep++ {
 			if step := &r.stepper.steps[countedStep]; step.isChange {
-				changeCounts[step.Rank]--
+				if index := slices.Index(writers, step.Rank); index >= 0 {
+					writers = slices.Delete(writers, index, index+1)
+				}
 			}
 		}
-		if !retainRanks(isReady, func(rank int) bool {
-			return changeCounts[rank] > 0 && !r.stepper.controller.IsWaitingWithoutLimit(rank)
-		}) {
+		controller := r.stepper.controller
+		if index := slices.IndexFunc(writers, func(rank int) bool { return isReady[rank] && !controller.IsWaitingWithoutLimit(rank) }); index >= 0 {
+			retainRanks(isReady, func(rank int) bool { return rank == writers[index] })
+		} else {
 			restrictRanks(r, isReady)
 		}
 	}
@@ -244,6 +331,14 @@ func newPreferenceRestriction(rankIndex int) rankRestriction {
 func newDelayRestriction(rankIndex int) rankRestriction {
 	return func(r *recorder, isReady []bool) {
 		retainRanks(isReady, func(rank int) bool { return rank != rankIndex && !r.stepper.controller.IsWaiting(rank) })
+	}
+}
+
+// newStateRestriction is newDelayRestriction for a probe that needs the local state at each read of that rank.
+func newStateRestriction(rankIndex int) rankRestriction {
+	return func(r *recorder, isReady []bool) {
+		r.ranks[rankIndex].recordsStates = true
+		newDelayRestriction(rankIndex)(r, isReady)
 	}
 }
 

@@ -69,12 +69,20 @@ func (e steppedExecution) listCausingTimeouts(rank *tracedRank) iter.Seq[*timeou
 	return func(yield func(*timeout) bool) {
 		for index := len(rank.timeouts) - 1; index >= 0; index-- {
 			candidate := &rank.timeouts[index]
-			if (!isRefusedCall || candidate.changeCount == rank.observations[end].changeCount) && !e.hasOtherCause(rank, candidate, end) &&
+			if (!isRefusedCall || rank.isNextChange(candidate, rank.observations[end])) && !e.hasOtherCause(rank, candidate, end) &&
 				!yield(candidate) {
 				return
 			}
 		}
 	}
+}
+
+// isNextChange reports whether t has changed nothing between the start of the last iteration of candidate and refused. If that
+// iteration has awaited the path of refused, its own changes do not count.
+func (t *tracedRank) isNextChange(candidate *timeout, refused observation) bool {
+	hasSamePath := func(index int) bool { return t.observations[index].path == refused.path }
+	return candidate.changeCount == refused.changeCount ||
+		candidate.loop != nil && candidate.loop.start.changeCount == refused.changeCount && slices.ContainsFunc(candidate.lastDecisive, hasSamePath)
 }
 
 // findCausingTimeout returns the first result of listCausingTimeouts whose limit alone causes the error of rank, or nil. Unless
@@ -93,24 +101,14 @@ func (e steppedExecution) findCausingTimeout(
 		runEarly := rank.newDelayedProbe(rank.findFirstAttempt(candidate), runProbe)
 		if isCause, err := e.isOnlyCause(rank, candidate, assumesWait, result, runEarly, runProbe); err != nil {
 			return nil, err
-		} else if !isCause {
-			continue
+		} else if isCause {
+			return candidate, nil
 		}
-		if _, isExplicit := rank.classifyError(); isExplicit {
-			ids, callIDs, err := e.listExcusingIDs(rank, candidate, runEarly)
-			if err != nil {
-				return nil, err
-			}
-			for _, id := range append(ids, slices.DeleteFunc(callIDs, result.Task.IsTolerated)...) {
-				result.AddExcusingTimeout(id)
-			}
-		}
-		return candidate, nil
 	}
 	return nil, nil
 }
 
-// isOnlyCause reports whether the error of rank needs nothing but candidate.
+// isOnlyCause reports whether the error of rank needs nothing but candidate. It then adds the IDs on which that relies to result.
 func (e steppedExecution) isOnlyCause(
 	rank *tracedRank, candidate *timeout, assumesWait bool, result schedule.Result, runEarly delayedProbe, runProbe probeFunction,
 ) (bool, error) {
@@ -125,27 +123,62 @@ func (e steppedExecution) isOnlyCause(
 	if isRefusedCall, _ := rank.classifyError(); isRefusedCall {
 		return e.precedesRefusedCall(rank, candidate, runProbe)
 	}
-	ids, callIDs, err := e.listExcusingIDs(rank, candidate, runEarly)
-	if err != nil || slices.ContainsFunc(ids, result.Task.IsTolerated) {
-		return false, err
+	ids, err := e.listUntoleratedIDs(rank, candidate, result.Task, runEarly, runProbe)
+	if err == nil && ids == nil {
+		ids, err = e.listUnpassedTests(rank, candidate, result.Task, runEarly, runProbe)
 	}
-	isBounded := result.Task.IsBounded || result.Task.Sample != nil
-	if hasToleratedCalls := slices.ContainsFunc(callIDs, result.Task.IsTolerated); isBounded || hasToleratedCalls {
+	for _, id := range ids {
+		result.AddExcusingTimeout(id)
+	}
+	return ids != nil, err
+}
+
+// listUntoleratedIDs returns the IDs with which candidate excuses the fail of rank, or nil if the rank tolerates that timeout.
+func (e steppedExecution) listUntoleratedIDs(
+	rank *tracedRank, candidate *timeout, task schedule.Task, runEarly delayedProbe, runProbe probeFunction,
+) ([]uint64, error) {
+	ids, callIDs, err := e.listExcusingIDs(rank, candidate, runEarly)
+	if err != nil || slices.ContainsFunc(ids, task.IsTolerated) {
+		return nil, err
+	}
+	isBounded := task.IsBounded || task.Sample != nil
+	if hasToleratedCalls := slices.ContainsFunc(callIDs, task.IsTolerated); isBounded || hasToleratedCalls {
 		needsRace, err := e.needsPartialResult(rank, candidate, runEarly, runProbe)
 		if err != nil || needsRace && hasToleratedCalls {
-			return false, err
+			return nil, err
 		} else if needsRace {
 			ids = append(ids, callIDs...)
 		}
 	}
 	if hasRecovered, err := e.hasRecovered(rank, candidate, runProbe); err != nil || hasRecovered {
-		return false, err
+		return nil, err
 	}
-	if !isBounded {
-		return true, nil
+	if isBounded {
+		if isTolerated, err := e.isToleratedInReversal(rank, candidate, ids, map[raceKey]bool{}, runProbe); err != nil || isTolerated {
+			return nil, err
+		}
 	}
-	isTolerated, err := e.isToleratedInReversal(rank, candidate, ids, runProbe)
-	return !isTolerated, err
+	return append(ids, slices.DeleteFunc(callIDs, task.IsTolerated)...), nil
+}
+
+// listUnpassedTests returns the ID of the read that candidate guards, or nil if there is none or the rank can survive its result.
+func (e steppedExecution) listUnpassedTests(
+	rank *tracedRank, candidate *timeout, task schedule.Task, runEarly delayedProbe, runProbe probeFunction,
+) ([]uint64, error) {
+	test, err := e.findGuardedTest(rank, candidate, runEarly, runProbe)
+	if err != nil || test < 0 {
+		return nil, err
+	}
+	ids := []uint64{e.hashTest(rank, test, rank.index)}
+	if task.IsTolerated(ids[0]) {
+		return nil, nil
+	}
+	if task.IsBounded || task.Sample != nil {
+		if isTolerated, err := e.isToleratedInReversal(rank, candidate, ids, map[raceKey]bool{}, runProbe); err != nil || isTolerated {
+			return nil, err
+		}
+	}
+	return ids, nil
 }
 
 // precedesRefusedCall reports whether rank also makes its refused call, or another with that path, if the loop of candidate
@@ -176,10 +209,16 @@ func (e steppedExecution) hasRecovered(rank *tracedRank, candidate *timeout, run
 	}
 	firstStep, lastSteps := rank.observations[candidate.start].steps[0], rank.observations[len(rank.observations)-1].steps
 	delayed := reversal{rank.index, firstStep, lastSteps[len(lastSteps)-1]}
-	for _, current := range []reversal{{rank.index, rank.observations[candidate.lastStart].steps[0], 0}, delayed} {
+	reversals := []reversal{{rank.index, rank.observations[candidate.lastStart].steps[0], 0}, delayed}
+	for index := 0; index < len(reversals); index++ {
+		current := reversals[index]
 		probed, err := runProbe(current.pauseStep, e.newReversalRestriction(current, e.listFirstSteps(nil), newPreferenceRestriction(rank.index)))
 		if err != nil || probed.ranks[rank.index].getErrorSite() == rank.getErrorSite() {
 			return false, err
+		}
+		// The last iteration has missed a marker that existed at its start, so only an earlier pause repeats the timeout.
+		if index == 0 && !slices.ContainsFunc(probed.ranks[rank.index].timeouts, func(ended timeout) bool { return ended.start == candidate.start }) {
+			reversals = append(reversals, reversal{rank.index, firstStep, 0})
 		}
 	}
 	return true, nil
@@ -357,12 +396,72 @@ func (e steppedExecution) hasPrematureTimeout(ended []*timeout, runProbe probeFu
 			return true, nil
 		}
 	}
-	for index, current := range ended {
-		if isAvoided, err := e.isAvoidedByLaterIteration(e.ranks[index], current, runProbe); err != nil || isAvoided {
-			return isAvoided, err
+	for _, isAvoidedBy := range []func(*tracedRank, *timeout, probeFunction) (bool, error){
+		e.isAvoidedByLaterIteration, e.isAvoidedByRequest, e.isAvoidedByHigherLimit,
+	} {
+		for index, current := range ended {
+			if isAvoided, err := isAvoidedBy(e.ranks[index], current, runProbe); err != nil || isAvoided {
+				return isAvoided, err
+			}
 		}
 	}
 	return false, nil
+}
+
+// isAvoidedByHigherLimit reports whether all ranks end without an error if the loop of ended, which may be nil, gets further
+// attempts, and a result can end that loop early. Its last attempt may have seen a result that it needs several times.
+func (e steppedExecution) isAvoidedByHigherLimit(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	if ended == nil || ended.loop == nil || ended.isInferred || ended.isRepetition || ended.isFutile || ended.checkedStart < ended.end {
+		return false, nil
+	}
+	// The probe could reverse a later race of other ranks, without which the result would never come.
+	pauseStep := rank.observations[ended.lastStart].steps[0]
+	for step := pauseStep; step < len(e.accesses); step++ {
+		if e.steps[step].Rank != rank.index && slices.ContainsFunc(e.listConflicts(step), func(change int) bool { return change > pauseStep }) {
+			return false, nil
+		}
+	}
+	probed, err := runProbe(pauseStep, func(r *recorder, isReady []bool) {
+		r.ranks[rank.index].extendedLoop = ended.loop
+		newDelayRestriction(rank.index)(r, isReady)
+	})
+	if err != nil || !probed.hasSucceeded() {
+		return false, err
+	}
+	// Without this, the limit may be too low for every schedule.
+	early, err := rank.newDelayedProbe(ended.start, runProbe)()
+	if err != nil {
+		return false, err
+	}
+	loop := early.findLoop(ended.loop)
+	return loop != nil && !loop.hasReachedLimit, nil
+}
+
+// hasSucceeded reports whether all ranks have returned without an error.
+func (r *recorder) hasSucceeded() bool {
+	return !slices.ContainsFunc(r.ranks, func(rank *tracedRank) bool { return !rank.hasReturned || rank.result != nil })
+}
+
+// isAvoidedByRequest reports whether all ranks end without an error if the last attempt of ended, which may be nil, waits for the
+// next change of what it reads, and rank then runs first. A rank that fails by a timeout can have made that change in its own loop.
+func (e steppedExecution) isAvoidedByRequest(rank *tracedRank, ended *timeout, runProbe probeFunction) (bool, error) {
+	if ended == nil {
+		return false, nil
+	}
+	awaited := e.listAwaitedChanges(rank, ended)
+	if len(awaited) == 0 {
+		return false, nil
+	}
+	current := reversal{rank.index, rank.observations[ended.lastStart].steps[0], slices.Min(awaited) + 1}
+	if current.endStep <= current.pauseStep {
+		return false, nil
+	}
+	probed, err := runProbe(current.pauseStep, e.newReversalRestriction(current, e.listFirstSteps(nil), func(r *recorder, isReady []bool) {
+		retainRanks(isReady, func(other int) bool { return other == rank.index && !r.stepper.controller.IsWaiting(other) })
+	}))
+	return err == nil && probed.hasSucceeded() && !slices.ContainsFunc(probed.ranks, func(other *tracedRank) bool {
+		return slices.ContainsFunc(other.timeouts, func(later timeout) bool { return other.observations[later.end-1].steps[0] >= current.pauseStep })
+	}), err
 }
 
 // isAvoidedByLaterIteration reports whether all ranks end without an error or a timeout of rank if the whole last iteration of ended,
@@ -385,7 +484,7 @@ func (e steppedExecution) isAvoidedByLaterIteration(rank *tracedRank, ended *tim
 	if err != nil {
 		return false, err
 	}
-	return !slices.ContainsFunc(probed.ranks, func(other *tracedRank) bool { return !other.hasReturned || other.result != nil }) &&
+	return probed.hasSucceeded() &&
 		!slices.ContainsFunc(probed.ranks[rank.index].timeouts, func(later timeout) bool { return later.end > ended.lastStart }), nil
 }
 

@@ -89,7 +89,7 @@ func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout, runE
 	lastTest, err := e.findLastTest(rank, ended, runEarly)
 	listed, callIDs = []uint64{ids.byResults, ids.hashMissedTest(rank.observations[ended.end : lastTest+1])}, []uint64{ids.byCalls}
 	if ended.isInferred {
-		listed = append(listed, ids.byAttempt...)
+		callIDs = append(callIDs, ids.byAttempt...)
 	}
 	if lastTest < ended.end {
 		callIDs = append(callIDs, ids.callsBeforeLateResult)
@@ -110,43 +110,50 @@ func (ids timeoutIDs) hashMissedTest(later []observation) uint64 {
 	return xxh3.HashStringSeed(fmt.Sprintln(call, last.name, count), ids.beforeLateResult)
 }
 
-// needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen.
-// A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race. It also holds if rank has a
-// race outside its waits, which may correlate with the results, if the loop has seen a transient state, or if no result ends it.
+// needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen,
+// or one that overwrites another. A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race.
+// It also holds if rank has a race outside its waits, which may correlate with the results, or if no result ends the loop.
 func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runEarly delayedProbe, runProbe probeFunction) (bool, error) {
-	if endsEarly, err := ended.endsByResult(runEarly); err != nil || !endsEarly {
-		return true, err
+	start, lastRound := rank.findFirstAttempt(ended), rank.observations[ended.lastStart:ended.end]
+	// A first attempt can precede the loop, whose equal statement then overwrites its result.
+	isRepeated := func(attempt observation) bool {
+		earlier := rank.observations[start-1]
+		return earlier.hasSameRequest(attempt) && earlier.StatementHash == attempt.StatementHash
+	}
+	for count := 0; count < len(lastRound) && start > 0 && slices.ContainsFunc(lastRound, isRepeated); count++ {
+		start--
 	}
 	for index, observed := range rank.observations {
-		if (index < ended.start || index >= ended.end) && !observed.isPolled && len(e.listRacingChanges(rank, index)) > 0 {
+		if (index < start || index >= ended.end) && observed.mayDecideError() && len(e.listRacingChanges(rank, index)) > 0 {
 			return true, nil
 		}
 	}
-	firstChange := len(e.steps)
-	for _, attempt := range rank.observations[ended.start:ended.end] {
+	if endsEarly, err := rank.endsByResult(ended, runEarly, runProbe); err != nil || !endsEarly {
+		return true, err
+	}
+	var seen []int
+	for _, attempt := range rank.observations[start:ended.end] {
 		for _, read := range e.listReads(attempt) {
-			changes := e.listConflicts(read)
-			for index, seen := range changes {
-				if seen > read {
-					break
-				}
-				if slices.ContainsFunc(changes[index+1:], func(later int) bool { return schedule.HasConflict(e.accesses[seen], e.accesses[later]) }) {
-					return true, nil
-				}
-				firstChange = min(firstChange, seen)
-			}
+			seen = append(seen, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change > read })...)
 		}
 	}
-	if firstChange == len(e.steps) {
-		return false, nil
+	slices.Sort(seen)
+	seen = slices.Compact(seen)
+	for index, change := range seen {
+		if index > 0 && !slices.ContainsFunc(seen[:index], func(earlier int) bool { return schedule.HasConflict(e.accesses[earlier], e.accesses[change]) }) {
+			continue
+		}
+		probed, err := runProbe(change, newPreferenceRestriction(rank.index))
+		if err != nil {
+			return false, err
+		}
+		// One fail can report both the timeout and an assertion.
+		repeated, site := probed.ranks[rank.index], rank.getErrorSite()
+		if repeated.getErrorSite() != site || !rank.hasOneReason[Site{File: site.File, Line: site.Line}] && fmt.Sprint(repeated.result) != fmt.Sprint(rank.result) {
+			return true, nil
+		}
 	}
-	probed, err := runProbe(firstChange, newPreferenceRestriction(rank.index))
-	if err != nil {
-		return false, err
-	}
-	// One fail can report both the timeout and an assertion.
-	repeated := probed.ranks[rank.index]
-	return repeated.getErrorSite() != rank.getErrorSite() || fmt.Sprint(repeated.result) != fmt.Sprint(rank.result), nil
+	return false, nil
 }
 
 // findLastTest returns the index of the last observation of rank after ended that could see the awaited result, and that the rank
@@ -198,7 +205,7 @@ func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, ran
 	case ended.isRepetition || !ended.isInferred && !ended.isFutile:
 		return []uint64{ids.byResults}
 	case ended.isInferred:
-		return ids.byAttempt
+		return append(ids.byAttempt, ids.byResults)
 	default:
 		return append(ids.byAttempt, ids.byResults, ids.byCalls)
 	}
@@ -266,7 +273,7 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 		return observed.path == late.path && describeAttempt(observed) == call
 	}
 	attempts := rank.observations[ended.lastStart:ended.end]
-	probed, err := runProbe(rank.observations[ended.start].steps[0], newDelayRestriction(rank.index))
+	probed, err := runProbe(rank.observations[ended.start].steps[0], newStateRestriction(rank.index))
 	if err != nil {
 		return noTolerance, err
 	}
@@ -276,10 +283,12 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 		return fullTolerance, nil
 	}
 	if slices.ContainsFunc(attempts, isLateCall) {
-		if ended.loop != nil && delayed.hasLaterLoop(ended.loop, isLateCall) {
-			return toleranceUntilTest, nil
+		if ended.loop == nil || !delayed.hasLaterLoop(ended.loop, isLateCall) {
+			return noTolerance, nil
+		} else if rank.hasLostWork(ended, delayed, isLateCall) {
+			return fullTolerance, nil
 		}
-		return noTolerance, nil
+		return toleranceUntilTest, nil
 	}
 	if !slices.ContainsFunc(delayed.observations, isLateCall) {
 		return noTolerance, nil
@@ -292,6 +301,48 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 		}
 	}
 	return fullTolerance, nil
+}
+
+// hasLostWork reports whether t, which repeats the wait of ended with the calls for which isLateCall holds, lacks something that the
+// success of ended has led to in delayed: a change of a file, or the local state at the next wait. A rank that waits more often
+// than delayed has retried that work instead.
+func (t *tracedRank) hasLostWork(ended *timeout, delayed *tracedRank, isLateCall func(observation) bool) bool {
+	if t.countRuns(ended.loop) > delayed.countRuns(ended.loop) {
+		return false
+	}
+	later := t.observations[ended.end:]
+	next := later[slices.IndexFunc(later, isLateCall)]
+	if next.StateHash != 0 && !slices.ContainsFunc(delayed.observations, next.hasSameState) {
+		return true
+	}
+	counts := t.countChanges()
+	for site, count := range delayed.countChanges() {
+		if counts[site] < count {
+			return true
+		}
+	}
+	return false
+}
+
+// countRuns returns the number of times that the loop of other has run.
+func (a *awaitState) countRuns(other *Loop) (count int) {
+	for _, loop := range a.loops {
+		if loop.id == other.id {
+			count++
+		}
+	}
+	return count
+}
+
+// countChanges returns the number of steps with a change that t has made at each site.
+func (t *tracedRank) countChanges() map[Site]int {
+	counts := map[Site]int{}
+	for _, step := range t.recorder.stepper.steps {
+		if step.Rank == t.index && step.isChange {
+			counts[step.Site]++
+		}
+	}
+	return counts
 }
 
 // hasLaterLoop reports whether the loop of other, which belongs to another execution, runs again, before a matching observation.
@@ -314,17 +365,19 @@ func (e steppedExecution) addToleratedTimeouts(result schedule.Result, runProbe 
 	for _, rank := range e.ranks {
 		for index := range rank.timeouts {
 			ended := &rank.timeouts[index]
-			if !slices.ContainsFunc(e.listToleratedIDs(rank, ended, rank.index, fullTolerance), isNew) {
+			level := noTolerance
+			if slices.ContainsFunc(e.listToleratedIDs(rank, ended, rank.index, fullTolerance), isNew) {
+				var err error
+				if level, err = e.findTolerance(rank, ended, runProbe); err != nil {
+					return err
+				}
+			} else if !slices.ContainsFunc(e.listPassedTests(rank, ended, rank.index), isNew) {
 				continue
 			}
-			level, err := e.findTolerance(rank, ended, runProbe)
-			if err != nil {
-				return err
-			}
 			phases := result.Phases[:min(e.steps[rank.observations[ended.start].steps[0]].Phase+1, len(result.Phases))]
-			for other := 0; level != noTolerance && other < len(e.ranks); other++ {
+			for other := range e.ranks {
 				if slices.ContainsFunc(phases, func(phase schedule.PhaseResult) bool { return phase.Groups[other] == phase.Groups[rank.index] }) {
-					for _, id := range e.listToleratedIDs(rank, ended, other, level) {
+					for _, id := range append(e.listToleratedIDs(rank, ended, other, level), e.listPassedTests(rank, ended, other)...) {
 						result.AddToleratedTimeout(id)
 					}
 				}

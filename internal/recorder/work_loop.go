@@ -3,8 +3,6 @@ package recorder
 import (
 	"slices"
 	"sync"
-
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // A limit is a timeout only if its loop ends earlier once it has the awaited result. A work loop is a loop or a recursion that
@@ -24,18 +22,27 @@ func (t *tracedRank) newDelayedProbe(observationIndex int, runProbe probeFunctio
 	})
 }
 
-// endsByResult reports whether the loop of t makes fewer attempts, and has no timeout, if the other ranks precede it.
-func (t *timeout) endsByResult(runEarly delayedProbe) (bool, error) {
-	if t.loop == nil {
-		return false, nil
-	}
+// endsByResult reports whether the loop of ended makes fewer attempts, and has no timeout, if the other ranks precede it. Stages of a
+// recursion can have equal results, so that is compared with a probe in which its first results stay the same.
+func (t *tracedRank) endsByResult(ended *timeout, runEarly delayedProbe, runProbe probeFunction) (bool, error) {
 	early, err := runEarly()
 	if err != nil {
 		return false, err
 	}
-	loop := early.findLoop(t.loop)
-	return loop != nil && loop.attemptCount < t.loop.attemptCount &&
-		!slices.ContainsFunc(early.timeouts, func(ended timeout) bool { return ended.loop == loop }), nil
+	if ended.loop != nil {
+		loop := early.findLoop(ended.loop)
+		return loop != nil && loop.attemptCount < ended.loop.attemptCount &&
+			!slices.ContainsFunc(early.timeouts, func(other timeout) bool { return other.loop == loop }), nil
+	}
+	first := t.findFirstAttempt(ended)
+	probed, err := runProbe(t.observations[first].steps[0], newPreferenceRestriction(t.index))
+	if err != nil {
+		return false, err
+	}
+	counters := t.listAttemptCounters(ended, first)
+	return len(counters) > 0 && !slices.ContainsFunc(counters, func(countAttempts attemptCounter) bool {
+		return countAttempts(early) >= countAttempts(probed.ranks[t.index])
+	}), nil
 }
 
 // isWorkLoop runs two probes in which the other ranks precede the first, or the last, attempt of candidate. The attempts that miss
@@ -47,10 +54,19 @@ func (t *tracedRank) isWorkLoop(candidate *timeout, runEarly delayedProbe, runPr
 	if err != nil || early.getErrorSite() == t.getErrorSite() {
 		return false, err
 	}
-	// A poll may store its result and keep reading, or accept a partial one. Its last iteration then changes nothing, so it has no work
-	// to lose. No such stored result guards a refused call.
-	if _, isExplicit := t.classifyError(); isExplicit && candidate.loop != nil {
-		if loop := early.findLoop(candidate.loop); loop != nil && loop.wasUnchanged {
+	if candidate.loop != nil {
+		loop := early.findLoop(candidate.loop)
+		// A poll may store its result and keep reading, or accept a partial one. The result then changes no file, and the last iteration
+		// nothing, so it has no work to lose. No such stored result guards a refused call.
+		_, isExplicit := t.classifyError()
+		if loop == nil || isExplicit && loop.wasUnchanged && loop.changeCount <= candidate.loop.changeCount {
+			return false, nil
+		}
+		if loop.attemptCount < candidate.loop.attemptCount {
+			return t.endsByCounter(candidate, loop, runProbe)
+		}
+		// The other ranks may only answer the first attempt, so that the result needs all of them.
+		if !candidate.isInferred && !loop.hasReachedLimit && loop.hasSameFirstResults(candidate.loop) {
 			return false, nil
 		}
 	}
@@ -64,6 +80,40 @@ func (t *tracedRank) isWorkLoop(candidate *timeout, runEarly delayedProbe, runPr
 	return err == nil && slices.ContainsFunc(counters, func(countAttempts attemptCounter) bool {
 		return countAttempts(late) == countAttempts(early)
 	}), err
+}
+
+// endsByCounter takes early, the loop of candidate in the probe in which the other ranks precede it. It reports whether that loop has
+// worked and gone on with the awaited result, and makes equally many attempts if its first one misses that result.
+func (t *tracedRank) endsByCounter(candidate *timeout, early *Loop, runProbe probeFunction) (bool, error) {
+	missed := candidate.loop
+	hasWorked := early.changeCount > missed.changeCount || len(early.futileIterations) < early.endedCount
+	if !hasWorked || early.attemptCount < 2 || missed.secondStart <= candidate.start || missed.secondStart >= candidate.end {
+		return false, nil
+	}
+	first := early.getFirstObservations()
+	if !early.hasRepeatedResults(first) || early.hasSameFirstResults(missed) {
+		return false, nil
+	}
+	late, err := t.newDelayedProbe(missed.secondStart, runProbe)()
+	if err != nil {
+		return false, err
+	}
+	loop := late.findLoop(missed)
+	return loop != nil && loop.attemptCount == early.attemptCount && loop.hasRepeatedResults(first), nil
+}
+
+// getFirstObservations returns those of the first ended iteration that has any.
+func (l *Loop) getFirstObservations() []observation {
+	return l.rank.observations[l.firstObservation:max(l.firstObservation, l.secondStart)]
+}
+
+func (l *Loop) hasSameFirstResults(other *Loop) bool {
+	return slices.EqualFunc(l.getFirstObservations(), other.getFirstObservations(), observation.hasSameResult)
+}
+
+// hasRepeatedResults reports whether the last iteration of l has the results of first.
+func (l *Loop) hasRepeatedResults(first []observation) bool {
+	return len(first) > 0 && slices.EqualFunc(first, l.lastObservations, observation.hasSameResult)
 }
 
 // attemptCounter returns the number of attempts that one loop or recursion makes in the execution of rank.
@@ -109,7 +159,7 @@ func (t *tracedRank) listAttemptCounters(candidate *timeout, first int) (counter
 // findLoop returns the ended loop that has begun at the same point as other, which belongs to another execution, or nil.
 func (a *awaitState) findLoop(other *Loop) *Loop {
 	for _, loop := range slices.Backward(a.loops) {
-		if loop.id == other.id && loop.firstStepCount == other.firstStepCount {
+		if loop.hasSameStart(other) {
 			return loop
 		}
 	}
@@ -124,11 +174,7 @@ func (t *tracedRank) countCalls(observed observation, firstStep int) (count int)
 		if step.Rank != t.index || step.operationID == lastID || step.Site.Line != observed.line || step.Site.File != observed.file {
 			continue
 		}
-		path := step.Path
-		if step.Call != trace.None {
-			path = t.recorder.trace.Calls[step.Call].Path
-		}
-		if step.Name == observed.name && path == observed.path {
+		if step.Name == observed.name && t.recorder.getStepPath(*step) == observed.path {
 			count, lastID = count+1, step.operationID
 		}
 	}

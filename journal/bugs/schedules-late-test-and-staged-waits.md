@@ -20,5 +20,5 @@
 - **Cost:** one execution per class in which a rank gets the result after its timeout, and one per class with an unrecognized limit or a poll under a lock.
 - **Test:** `stale_input_before_*`, `quorum_poll`, `poll_under_a_lock` and `recursion_on_pending_names` in `TestScriptsHaveTheirRankErrors`;
   `TestErrorIsExemptOnlyIfALongerWaitAvoidsIt`.
-- **Open:** two stages that read one result make the calls of a loop that reads until two results agree. An ID of all timeouts of a rank, or of the
+- **Open:** an ID of all timeouts of a rank, or of the
   number of its earlier waits, would pass two mirrors and a final save, but also a race that decides whether the rank makes the other wait.

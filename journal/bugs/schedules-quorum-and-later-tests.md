@@ -19,9 +19,5 @@
 - **Test:** `last_*_of_a_monitor`, `quorum_*`, `stale_input_*` and `work_loop_beside_a_wait` in `TestScriptsHaveTheirRankErrors`;
   `TestClassOfAMarkerBarrierHasAtMostOneProbe`.
 - **Open:** a wait for an optional member that never comes (`wait-for-an-absent-member-is-a-work-loop`). No result ends it, so it makes the calls of a
-  loop that tests a stop flag and then needs an input for which nothing waits. A quorum whose message has its results.
-- **Open, caused by this fix:** a correct wait with two last tests is `FAILED` (`two-tests-after-a-wait-fail`, from the independent test of timeouts at
-  3e5df520). A rank that passes the first test, and gets the late result from the second, counts as tolerating the timeout through the first.
-- **Failed attempt:** the result of the test in `hashMissedTest`. `gather` then passes, but `marker` still fails, and the race of
-  `stale_input_in_a_stored_listing` passes, because its failing and its tolerating execution differ in just that result.
-- **Open, as on dda5e7df:** the four waits of `quorum-with-a-first-read-or-a-log-fails`, from the same test, in `testdata/partial_results`. Not tried.
+  loop that tests a stop flag and then needs an input for which nothing waits.
+- **Caused by this fix:** a correct wait with two last tests was `FAILED`; see schedules-guarded-reads-and-quorums.md.

@@ -16,5 +16,4 @@
   class in which a rank gets the awaited result after its timeout.
 - **Test:** `TestSearchFollowsTheRuleForTimeouts`; `refused_call_*`, `final_test_*`, `*_stale` and `*grace_period*` in `TestScriptsHaveTheirRankErrors`; the cases
   `timeout-hides-a-race-of-another-rank`, `unrecognized-limit-makes-a-timeout-a-finding` and `final-test-of-two-markers-is-a-finding`.
-- **Open:** a bounded search reverses one race at a time, so it misses a tolerated timeout that needs two. Two forms of a correct poll whose last attempt
-  has a new result are findings. Taking an attempt that stores its result for a wait would hide a loop that an early result misleads.
+- **Open:** a correct poll without a numeric limit can be a finding if it precedes another loop. Only the last retries are probed for a hidden limit.

@@ -22,4 +22,3 @@
 - **Open (not tried):**
   - `TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding`. The rule requires the finding for two mirrors, a first request and a final save, where the
     same wait with the same results is tolerated elsewhere.
-  - `TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding`.

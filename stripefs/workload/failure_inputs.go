@@ -1,6 +1,9 @@
 package workload
 
 import (
+	"maps"
+	"slices"
+
 	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/sdk/trace"
@@ -14,7 +17,10 @@ func (s *instrumentedScript) addFailureInputs(function *syntax.DefStmt) {
 		syntax.Walk(root, func(node syntax.Node) bool {
 			if getCalleeName(node) == "fail" {
 				position := node.(*syntax.CallExpr).Lparen
-				s.failureInputs[trace.Site{File: position.Filename(), Line: int(position.Line)}] = listInputLines(function, condition)
+				site := trace.Site{File: position.Filename(), Line: int(position.Line)}
+				hasOneReason, isKnown := s.hasOneReason[site]
+				s.failureInputs[site] = listInputLines(function, condition)
+				s.hasOneReason[site] = (hasOneReason || !isKnown) && onlyFormatsResults(function, node.(*syntax.CallExpr))
 			}
 			return true
 		})
@@ -30,6 +36,59 @@ func (s *instrumentedScript) addFailureInputs(function *syntax.DefStmt) {
 		}
 		return true
 	})
+}
+
+// onlyFormatsResults reports whether message has only constants, and results that an iteration of a loop of function assigns in any
+// case. Any other value may select one of several reasons.
+func onlyFormatsResults(function *syntax.DefStmt, message *syntax.CallExpr) bool {
+	isResult, hasLoop := map[syntax.Node]bool{}, false
+	syntax.Walk(function, func(node syntax.Node) bool {
+		if statement, isStatement := node.(syntax.Stmt); isStatement {
+			if _, isBranch := statement.(*syntax.IfStmt); !isBranch {
+				_, blocks := listBlocks(statement)
+				for _, block := range blocks {
+					for _, inner := range *block {
+						isResult[inner], hasLoop = true, true
+					}
+				}
+			}
+		}
+		return true
+	})
+	maySelect := func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.CondExpr, *syntax.IndexExpr:
+			return true
+		case *syntax.BinaryExpr:
+			return !slices.Contains([]syntax.Token{syntax.PLUS, syntax.MINUS, syntax.PERCENT}, node.Op)
+		case *syntax.CallExpr:
+			return node != message && !isRead(node) && !slices.Contains([]string{"str", "len", "sorted", "range", ".format", ".join"}, getCalleeName(node))
+		}
+		return false
+	}
+	variables, isPlain := findUses(&syntax.TupleExpr{List: message.Args}), hasLoop && !containsNode(message, maySelect)
+	for count := -1; isPlain && count != len(variables); {
+		count = len(variables)
+		syntax.Walk(function, func(node syntax.Node) bool {
+			isUsed := func(name string) bool { return variables[name] != noUse }
+			switch node := node.(type) {
+			case *syntax.AssignStmt:
+				if slices.ContainsFunc(slices.Collect(maps.Keys(findUses(node.LHS))), isUsed) {
+					isInitial := slices.Contains(function.Body, syntax.Stmt(node)) && isConstant(node.RHS)
+					isPlain = isPlain && (isResult[node] || isInitial) && !containsNode(node.RHS, maySelect)
+					variables = mergeSets(variables, findUses(node.RHS))
+				}
+			case *syntax.CallExpr: // It may change a list or a dict.
+				for name := range findUses(node) {
+					if isUsed(name) && maySelect(node) && getCalleeName(node) != "print" && mayAssign(function, name) {
+						isPlain = false
+					}
+				}
+			}
+			return true
+		})
+	}
+	return isPlain
 }
 
 // listInputLines returns the lines of condition, and of the assignments of function whose values can reach it.

@@ -48,13 +48,17 @@ func (l *loopSite) addLimitMessageHook(body []syntax.Stmt, arguments []syntax.Ex
 	return append([]syntax.Stmt{&syntax.ExprStmt{X: l.newHookCall(limitMessageHook, position, messages)}}, body...)
 }
 
-// limitMessageHook makes the search run every iteration if the messages raise an error. In the first, their variables may
-// be unassigned.
+// limitMessageHook makes the search run every iteration if the messages raise an error. Their variables may be unassigned
+// before the end of the first.
 var limitMessageHook = newHook("<limit message>", func(iterator *loopIterator, arguments starlark.Tuple) starlark.Value {
-	if iterator.iterationCount > 1 {
-		if _, err := starlark.Call(iterator.tracker.thread, arguments[0], nil, nil); err != nil {
-			iterator.noteCounterUse()
-		}
+	if iterator.limitMessages = arguments[0]; iterator.iterationCount > 1 {
+		iterator.evaluateLimitMessages()
 	}
 	return nil
 })
+
+func (l *loopIterator) evaluateLimitMessages() {
+	if _, err := starlark.Call(l.tracker.thread, l.limitMessages, nil, nil); err != nil {
+		l.noteCounterUse()
+	}
+}

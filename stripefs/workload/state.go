@@ -199,14 +199,21 @@ func (e *stateEncoder) appendElements(container starlark.Value) {
 // declareBarrierState is called in io.barrier. It declares nothing if a caller may have an operand pending, which the
 // interpreter does not expose.
 func (t *loopTracker) declareBarrierState() {
+	if state := t.encodeCallers(1, t.script.liveSets); state != nil {
+		record.DeclareState(t.rank, state, false)
+	}
+}
+
+// encodeCallers returns the local state of the frames from firstDepth on, or nil if liveSets lacks the position of one.
+func (t *loopTracker) encodeCallers(firstDepth int, liveSets map[sourcePosition]liveSet) []byte {
 	e, thread := &t.encoder, t.thread
-	state := e.encodeState(func() {
+	return e.encodeState(func() {
 		if t.script.hasCheckpoint {
 			e.data = fmt.Append(e.data, t.rank.GetIndex())
 		}
-		for depth := 1; depth < thread.CallStackDepth(); depth++ {
+		for depth := firstDepth; depth < thread.CallStackDepth(); depth++ {
 			frame := thread.DebugFrame(depth)
-			live, isAnalyzed := t.script.liveSets[convertPosition(frame.Position())]
+			live, isAnalyzed := liveSets[convertPosition(frame.Position())]
 			e.data, e.isIncomplete = append(e.data, frame.Position().String()...), e.isIncomplete || !isAnalyzed
 			e.appendFrame(frame, live)
 		}
@@ -216,7 +223,4 @@ func (t *loopTracker) declareBarrierState() {
 			}
 		}
 	})
-	if state != nil {
-		record.DeclareState(t.rank, state, false)
-	}
 }

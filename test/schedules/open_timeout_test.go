@@ -42,7 +42,11 @@ func TestTimeoutAfterANewResultIsNoFinding(t *testing.T) {
 					violation = fmt.Errorf("an execution has the errors %q, expected none", messages)
 				}
 			}
-			testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if its last attempt has a new result", violation)
+			if name == "later loop" {
+				testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if it has no numeric limit", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
 		})
 	}
 }
@@ -65,20 +69,9 @@ def run(io, rank):
     else:
         io.create("/source")
 `
-	servers := testutil.RequireValue(workload.Options{}.GetServers())(t)
-	loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: map[string][]byte{"a.star": []byte(source)}}))(t)
-	classes := loaded.NewJob(t.Context()).NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(servers) })
-	violation := errors.New("the classes with up to 1 preemption lack the error")
-	for search := schedule.NewSearch(0); search.GetBound().PreemptionCount < 1; {
-		search.Lead = 0
-		for _, next := range search.TakeTasks() {
-			class := testutil.RequireValue(classes.RecordClass(t.Context(), next))(t)
-			if search.AddResult(class.Result) && listRankErrors(class.Trace) != nil {
-				violation = nil
-			}
-		}
+	if _, err := searchScriptToBound(t, source, 0, 1); err == nil {
+		t.Error("the classes with up to 1 preemption lack the error")
 	}
-	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` after a timeout that only two reversed races avoid", violation)
 }
 
 // In each script of testdata/partial_results, a longer limit avoids the error in every schedule.
@@ -100,22 +93,7 @@ func TestWaitThatResemblesAWorkLoopIsNoFinding(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
-			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if it resembles a work loop or a race", violation)
-		})
-	}
-}
-
-// In each script of testdata/unrecognized_work_loops, the limit is the amount of work, and nothing waits for the other rank.
-func TestRaceAfterAWorkLoopThatResemblesAWaitIsAFinding(t *testing.T) {
-	t.Parallel()
-	for _, path := range testutil.RequireValue(filepath.Glob("testdata/unrecognized_work_loops/*.star"))(t) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			var violation error
-			if _, rankError := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1); rankError == nil {
-				violation = errors.New("no class has a rank error, expected one")
-			}
-			testutil.ExpectKnownBug(t, "A missing barrier after a work loop passes if the loop resembles a wait", violation)
+			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if it resembles a work loop", violation)
 		})
 	}
 }
@@ -133,14 +111,12 @@ def wait(io, names, left):
 def run(io, rank):
     [io.create("/b"), io.create("/a")] if rank else wait(io, ["a", "b"], 3)
 `
-	_, violation := searchScript(t, source, -1)
-	testutil.ExpectKnownBug(t, "A recursive wait in stages that ends in `fail` can be `FAILED`", violation)
+	testutil.RequireValue(searchScript(t, source, -1))(t)
 }
 
 func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
 	t.Parallel()
-	_, violation := searchScript(t, generateWaitingScript(1153).source, 0)
-	testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if a marker is created and removed during its last attempt", violation)
+	testutil.RequireValue(searchScript(t, generateWaitingScript(1153).source, 0))(t)
 }
 
 // searchScript searches source with schedule.Search.Lead set to lead, until it is complete or a class has a rank error.
@@ -184,11 +160,11 @@ def run(io, rank):
         %s
 `
 	expected := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, `if count >= 12: fail("timeout")`), -1))(t)
-	var violation error
-	if actual := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, `count < 12 or fail("timeout")`), -1))(t); actual > expected {
-		violation = fmt.Errorf("the search has %d executions, expected %d", actual, expected)
+	for _, limit := range []string{`count < 12 or fail("timeout")`, `12 <= count and fail("timeout", count)`} {
+		if actual := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, limit), -1))(t); actual > expected {
+			t.Errorf("the search with %s has %d executions, expected %d", limit, actual, expected)
+		}
 	}
-	testutil.ExpectKnownBug(t, "A poll with a high limit has no verdict in time if its limit is written as `count < 1000 or fail(…)`", violation)
 }
 
 func TestRecursionThatWaitsAndAlsoWorksHasFewSteps(t *testing.T) {
@@ -251,18 +227,6 @@ def run(io, rank):
 			} else if violation != nil {
 				t.Error(violation)
 			}
-		})
-	}
-}
-
-// In each script of testdata/two_last_tests, only the limit of the wait causes the error.
-func TestWaitWithTwoLastTestsIsNoFinding(t *testing.T) {
-	t.Parallel()
-	for _, path := range testutil.RequireValue(filepath.Glob("testdata/two_last_tests/*.star"))(t) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
-			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if two or more last tests follow it", violation)
 		})
 	}
 }

@@ -99,6 +99,13 @@ func (r *interleavingReference) applyTimeoutRule() {
 			}
 		}
 	}
+	// A wait whose result is discarded guards the next read if it succeeds once the other ranks have ended.
+	var hasLateSuccess, hasLateTimeout bool
+	for state := range r.costs {
+		if waits := executions[state.nodes[0]]; len(waits) > 0 && state.lateWaits>>waits[0].number&1 != 0 {
+			hasLateSuccess, hasLateTimeout = hasLateSuccess || !waits[0].hasTimedOut, hasLateTimeout || waits[0].hasTimedOut
+		}
+	}
 	clear(r.errors)
 	for state, cost := range r.costs {
 		node := state.nodes[0]
@@ -108,7 +115,10 @@ func (r *interleavingReference) applyTimeoutRule() {
 		causes := slices.DeleteFunc(slices.Clone(executions[node]), func(wait *modelWait) bool {
 			return !wait.hasTimedOut || isTolerated[fmt.Sprint(wait.number, wait.results)] || !isDirectError[fmt.Sprint(wait.number, node.failure)]
 		})
+		isGuarded := hasLateSuccess && slices.Contains(node.parent.messages, "test") && len(executions[node]) == 1 && executions[node][0].hasTimedOut
 		switch {
+		case isGuarded && len(causes) == 0:
+			r.allowsErrors = r.allowsErrors || hasLateTimeout
 		case len(causes) == 0:
 			lowerCost(r.errors, node.failure, cost)
 		case !slices.ContainsFunc(causes, func(wait *modelWait) bool { return state.lateWaits>>wait.number&1 == 0 }):
@@ -127,6 +137,10 @@ var hiddenLimitStyles = []string{
 	"count, is_found = 0, False\nwhile count < LIMIT and not is_found:\n  is_found = TEST\n  count += 1\nif not is_found:\n  GIVE_UP\nreturn True",
 }
 
+// workLoopTraits occur in the styles that guard no later read, because they change other state than a counter, use that counter, or
+// have no exit.
+var workLoopTraits = []string{"delays", "results.append", "state[", "elif attempt", "if not is_found:\n    is_found"}
+
 // samplingStyles are the bodies of functions that repeat TEST, but do not wait for a result.
 var samplingStyles = []string{
 	"results = []\nwhile len(results) < LIMIT:\n  results.append(TEST)\nreturn results[-1]",
@@ -141,7 +155,7 @@ var waitingPrograms = []string{
 	"FIRST or fail('bug 1')",
 	"SAMPLE or fail('bug 1')",
 	"FIRST\nCONDITION or fail('bug 1')",
-	"FIRST\nSAMPLE or fail('bug 1')",
+	"FIRST\nprint('test'); SAMPLE or fail('bug 1')",
 	"if not FIRST:\n  SAMPLE or fail('bug 1')",
 	"FIRST or fail('bug 1', SAMPLE and '' or '')",
 	"inputs.append(SAMPLE)\nFIRST or inputs[0] or fail('bug 1')",
@@ -173,7 +187,11 @@ func generateWaitingScript(seed uint64) styledScript {
 			if name == "SECOND" {
 				test = generateTest()
 			}
-			addFunction(strings.ToLower(name), selectValue(random, slices.Concat(pollStyles, hiddenLimitStyles)...), test, `print("limit"); return False`)
+			style := selectValue(random, slices.Concat(pollStyles, hiddenLimitStyles)...)
+			if slices.ContainsFunc(workLoopTraits, func(trait string) bool { return strings.Contains(style, trait) }) {
+				program = strings.ReplaceAll(program, "print('test'); ", "")
+			}
+			addFunction(strings.ToLower(name), style, test, `print("limit"); return False`)
 			program = strings.ReplaceAll(program, name, fmt.Sprintf("wait(io, rank, %s, %d)", strings.ToLower(name), index+1))
 		}
 	}

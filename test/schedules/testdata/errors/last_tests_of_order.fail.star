@@ -1,0 +1,16 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def wait(io, path, limit = 3):
+    for _ in range(limit):
+        if io.exists(path):
+            return True
+    return False
+def run(io, rank):
+    if rank == 1:
+        touch(io, "/index")
+        touch(io, "/data")
+        touch(io, "/stop")
+        return
+    wait(io, "/stop")
+    io.exists("/index") and not io.exists("/data") and fail("ahead")

@@ -1,0 +1,11 @@
+ranks = 2
+def touch(io, path):
+    io.close(io.create(path))
+def run(io, rank):
+    if rank == 1:
+        touch(io, "/a")
+        return
+    n = 0
+    while not io.exists("/a"):
+        n += 1
+        if n >= 20: fail("timeout after " + n)
