@@ -34,25 +34,33 @@ func listWriteCandidates(steps []capture.Step) (candidates []int) {
 	return candidates
 }
 
-// listReadCandidates returns the indexes of the reads whose results a later change of another task could alter. Of those that
-// one task makes with one system call before such a change, it returns the first and the last.
+// listReadCandidates returns the indexes of the first and the last read in each group of listReadGroups that another task's change ends.
 func listReadCandidates(steps []capture.Step) (candidates []int) {
+	for _, group := range listReadGroups(steps, isOtherTask) {
+		candidates = append(candidates, group[0], group[len(group)-1])
+	}
+	slices.Sort(candidates)
+	return slices.Compact(candidates)
+}
+
+func isOtherTask(read, change capture.Step) bool { return read.Task != change.Task }
+
+// listReadGroups returns the indexes of the reads whose results a later change could alter, if canOvertake accepts it. A group has
+// those that one task makes of one path with one system call before that change.
+func listReadGroups(steps []capture.Step, canOvertake func(read, change capture.Step) bool) (groups [][]int) {
 	type reader struct{ task, callName string }
-	// pending holds the first and the last index of each reader of a path. descendants holds those paths by their ancestors.
-	pending, descendants := map[string]map[reader][2]int{}, map[string][]string{}
+	// pending holds the indexes of each reader of a path. descendants holds those paths by their ancestors.
+	pending, descendants := map[string]map[reader][]int{}, map[string][]string{}
 	for index, step := range steps {
 		if step.IsRead() && !step.IsAwaited {
 			if pending[step.Path] == nil {
-				pending[step.Path] = map[reader][2]int{}
+				pending[step.Path] = map[reader][]int{}
 				for ancestor := path.Dir(step.Path); len(ancestor) > 1; ancestor = path.Dir(ancestor) {
 					descendants[ancestor] = append(descendants[ancestor], step.Path)
 				}
 			}
-			key, firstIndex := reader{step.Task, step.ReadName}, index
-			if indexes, isPending := pending[step.Path][key]; isPending {
-				firstIndex = indexes[0]
-			}
-			pending[step.Path][key] = [2]int{firstIndex, index}
+			key := reader{step.Task, step.ReadName}
+			pending[step.Path][key] = append(pending[step.Path][key], index)
 		}
 		if !isChange(step) {
 			continue
@@ -63,23 +71,53 @@ func listReadCandidates(steps []capture.Step) (candidates []int) {
 				[]string{step.Path, step.NewPath, path.Dir(step.Path), path.Dir(step.NewPath)})
 		}
 		for _, changedPath := range changedPaths {
-			maps.DeleteFunc(pending[changedPath], func(key reader, indexes [2]int) bool {
-				if key.task != step.Task {
-					candidates = append(candidates, indexes[:]...)
+			maps.DeleteFunc(pending[changedPath], func(_ reader, indexes []int) bool {
+				isComplete := canOvertake(steps[indexes[len(indexes)-1]], step)
+				if isComplete {
+					groups = append(groups, indexes)
 				}
-				return key.task != step.Task
+				return isComplete
 			})
 		}
 	}
-	slices.Sort(candidates)
-	return slices.Compact(candidates)
+	return groups
+}
+
+// addFurtherReads adds to t.dataRaces the last read before a change of the same task, which a pool can give to another one. It also
+// adds up to maxInnerReadCount of the reads before an overtaken one, because the other task may not wait for these either.
+func (t *orderingTest) addFurtherReads() {
+	const maxInnerReadCount = 6
+	poolGroups := listReadGroups(t.baseline.Steps, func(read, change capture.Step) bool { return read.Task == change.Task && read.MayBelongToPool() })
+	for _, group := range slices.Concat(poolGroups, listReadGroups(t.baseline.Steps, isOtherTask)) {
+		last := len(group) - 1
+		if t.dataRaces = append(t.dataRaces, group[last]); !t.isOvertaken[group[last]] {
+			continue
+		}
+		// The inner positions range from 1 to last-1.
+		innerCount := min(last-1, maxInnerReadCount)
+		for position := range innerCount {
+			t.dataRaces = append(t.dataRaces, group[1+position*(last-2)/max(innerCount-1, 1)])
+		}
+		t.dataRaces = append(t.dataRaces, group[0])
+	}
+}
+
+// runFurtherReadPlans holds the reads of addFurtherReads. The second round has those before the ones that the first has added.
+func (t *orderingTest) runFurtherReadPlans(ctx context.Context) error {
+	for range 2 {
+		t.addFurtherReads()
+		if err := t.runDataRacePlans(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addDataRaces moves t.dataRaces to the candidates, and reports whether any is new.
 func (t *orderingTest) addDataRaces() bool {
 	previousCount := len(t.isCandidate)
 	for _, index := range t.dataRaces {
-		if !t.isCandidate[index] && !isOrderedByBarriers(t.baseline, index) {
+		if !t.isCandidate[index] && !t.isDropped[index] && !isOrderedByBarriers(t.baseline, index) {
 			t.isCandidate[index], t.untested = true, append(t.untested, index)
 		}
 	}

@@ -84,7 +84,6 @@ func TestSequentialScriptThatAppendsHasNoBound(t *testing.T) {
 func TestUnreachedReadCountsAsUntested(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	const program = "import tempfile; file, _ = tempfile.mkstemp(dir='a'); thread = start_thread(lambda: os.pread(file, 3, 0)); " +
-		"thread.join(); os.pwrite(file, b'new', 0)"
+	const program = "name = 'a/' + os.urandom(8).hex(); start_thread(lambda: os.path.exists(name)).join(); os.mkdir(name)"
 	requireCoverage(t, prepareOptions(t, ": >a/f", getPythonCommand(t, pythonPrelude+program)...), "no rerun has held")
 }

@@ -25,11 +25,16 @@ func (t *orderingTest) runFurtherPlans(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			isRetried := map[int]bool{}
 			for _, stepIndex := range log.UnreachedStarts {
-				if t.isReadOfRandomPath(stepIndex, log) {
+				switch {
+				case !t.isUnowned[stepIndex] && t.isReadByAnotherTask(stepIndex, log):
+					t.isUnowned[stepIndex], isRetried[stepIndex] = true, true
+				case t.isReadOfRandomPath(stepIndex, log):
 					isUnreached[stepIndex] = true
-				} else {
+				default:
 					delete(t.isCandidate, stepIndex)
+					t.isDropped[stepIndex] = true
 				}
 			}
 			if len(log.Holds) > 0 {
@@ -37,11 +42,19 @@ func (t *orderingTest) runFurtherPlans(ctx context.Context) error {
 				continue
 			}
 			for _, stepIndex := range plans[index].StepIndexes {
-				isUnreached[stepIndex] = true
+				isUnreached[stepIndex] = !isRetried[stepIndex]
 			}
 		}
 		t.untested = slices.DeleteFunc(t.untested, func(index int) bool { return !t.isCandidate[index] })
 	}
+}
+
+// isReadByAnotherTask reports whether the step at stepIndex is a read, and another task makes the same system call in rerun.
+func (t *orderingTest) isReadByAnotherTask(stepIndex int, rerun *capture.Log) bool {
+	read := t.baseline.Steps[stepIndex]
+	return read.IsRead() && slices.ContainsFunc(rerun.Steps, func(step capture.Step) bool {
+		return step.Op == read.Op && step.ReadName == read.ReadName && step.Task != read.Task
+	})
 }
 
 // isReadOfRandomPath reports whether the step at stepIndex is a read beside a peer, of a path that the baseline changes and rerun
@@ -56,25 +69,54 @@ func (t *orderingTest) isReadOfRandomPath(stepIndex int, rerun *capture.Log) boo
 // runTimeoutPlans holds t.timedSteps again, past the timeouts. A program may fail at a timeout, which would hide what the
 // shorter holds show, so these plans are separate.
 func (t *orderingTest) runTimeoutPlans(ctx context.Context) (err error) {
-	t.timedSteps, err = t.holdPastTimeouts(ctx, t.timedSteps, false)
+	t.timedSteps, err = t.holdPastTimeouts(ctx, t.timedSteps, capture.Plan{AwaitsTimeouts: true})
 	return err
 }
 
-// runLongTimeoutPlans is repeatTimeoutPlans for t.longTimedSteps. It can use up the time, so only the data races follow it.
-func (t *orderingTest) runLongTimeoutPlans(ctx context.Context) (err error) {
+// runLongTimeoutPlans is repeatTimeoutPlans for t.longTimedSteps. It can use up the time, so it follows the holds of all changes.
+func (t *orderingTest) runLongTimeoutPlans(ctx context.Context) error {
+	return t.holdPastLongTimeouts(ctx, 0)
+}
+
+// runFirstLongTimeoutPlans is runLongTimeoutPlans, but after one round it leaves some reruns to t.dataRaces.
+func (t *orderingTest) runFirstLongTimeoutPlans(ctx context.Context) error {
+	return t.holdPastLongTimeouts(ctx, t.MaxRerunCount/budgetFraction)
+}
+
+func (t *orderingTest) holdPastLongTimeouts(ctx context.Context, reservedRerunCount int) (err error) {
 	for previousCount := 0; err == nil && len(t.longTimedSteps) != previousCount; {
+		if previousCount > 0 && t.MaxRerunCount-t.rerunCount <= reservedRerunCount {
+			break
+		}
 		previousCount = len(t.longTimedSteps)
-		t.longTimedSteps, err = t.holdPastTimeouts(ctx, t.longTimedSteps, true)
+		t.longTimedSteps, err = t.holdPastTimeouts(ctx, t.longTimedSteps, capture.Plan{AwaitsTimeouts: true, AwaitsLongTimeouts: true})
 	}
 	return err
 }
 
-// holdPastTimeouts makes one round of reruns, and returns those of stepIndexes whose timeouts no hold has outlasted.
-func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, isLong bool) ([]int, error) {
+// runSleepPlans holds t.sleepSteps again, while the sleeps of the other tasks end at once.
+func (t *orderingTest) runSleepPlans(ctx context.Context) (err error) {
+	t.sleepSteps, err = t.holdPastTimeouts(ctx, t.sleepSteps, capture.Plan{SkipsSleeps: true})
+	return err
+}
+
+// repeatSleepPlans calls runSleepPlans as long as that tests further steps.
+func (t *orderingTest) repeatSleepPlans(ctx context.Context) (err error) {
+	for previousCount := 0; err == nil && len(t.sleepSteps) != previousCount; {
+		previousCount = len(t.sleepSteps)
+		err = t.runSleepPlans(ctx)
+	}
+	return err
+}
+
+// holdPastTimeouts makes one round of reruns with the settings of template, and returns those of stepIndexes whose timeouts no hold
+// has outlasted.
+func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, template capture.Plan) ([]int, error) {
 	pending := slices.Compact(slices.Sorted(slices.Values(stepIndexes)))
 	plans := t.distributeSteps(pending, 1)
 	for index := range plans {
-		plans[index].AwaitsTimeouts, plans[index].AwaitsLongTimeouts, plans[index].IsStrict = true, isLong, false
+		template.StepIndexes = plans[index].StepIndexes
+		plans[index] = template
 	}
 	for _, log := range t.repeatInParallel(ctx, plans) {
 		if _, err := t.addRerun(ctx, log); err != nil {
@@ -82,7 +124,10 @@ func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, 
 		}
 		pending = slices.DeleteFunc(pending, func(index int) bool { return slices.Contains(log.UnreachedStarts, index) })
 		for _, hold := range log.Holds {
-			isPending := isLong && hold.HasLongTimeout || !isLong && hold.HasPendingTimeout
+			isPending := template.AwaitsTimeouts && hold.HasPendingTimeout
+			if template.AwaitsLongTimeouts {
+				isPending = hold.HasLongTimeout
+			}
 			pending = slices.DeleteFunc(pending, func(index int) bool { return index == hold.StepIndex && !isPending })
 		}
 	}

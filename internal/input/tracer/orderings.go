@@ -34,6 +34,12 @@ type orderingTest struct {
 	isShortened                map[int]bool
 	// longTimedSteps is the counterpart of timedSteps for Hold.HasLongTimeout.
 	longTimedSteps []int
+	// sleepSteps is its counterpart for Hold.HasSleep.
+	sleepSteps []int
+	// isUnowned is capture.Plan.IsUnowned for all reruns.
+	isUnowned map[int]bool
+	// isOvertaken holds each step that has been in overtakenSteps, and isDropped each former candidate that a rerun has not made.
+	isOvertaken, isDropped map[int]bool
 	// directedPlans end a hold that has changed the control flow after each call that overtook it.
 	directedPlans []capture.Plan
 	// expectedEffects are those of the baseline, and from the control run on only those that it has repeated.
@@ -63,7 +69,7 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if len(t.untested) > 0 {
 		r.addUntestedOrderings("calls that no rerun has held, within --reruns and --rerun-timeout", len(t.untested))
 	}
-	if timedSteps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.timedSteps, t.longTimedSteps)))); len(timedSteps) > 0 {
+	if timedSteps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.timedSteps, t.longTimedSteps, t.sleepSteps)))); len(timedSteps) > 0 {
 		r.addUntestedOrderings("calls that no rerun has held until the timeout of another task's wait", len(timedSteps))
 	}
 	if len(t.failures) > 0 {
@@ -80,6 +86,7 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 func (t *orderingTest) setBaseline(baseline *capture.Log) {
 	t.baseline, t.expectedEffects = baseline, listEffects(baseline)
 	t.untested, t.isCandidate, t.isShortened = nil, map[int]bool{}, map[int]bool{}
+	t.isUnowned, t.isOvertaken, t.isDropped = map[int]bool{}, map[int]bool{}, map[int]bool{}
 	t.dataRaces = slices.Concat(listReadCandidates(baseline.Steps), listWriteCandidates(baseline.Steps))
 	t.firstCandidates, t.isConcurrent = listCandidates(baseline.Steps)
 	t.addCandidates(t.firstCandidates)
@@ -114,6 +121,10 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	if len(t.untested) == 0 || t.MaxRerunCount == 0 {
 		t.addDataRaces()
 	}
+	if len(t.untested) == 0 {
+		t.addFurtherReads()
+		t.addDataRaces()
+	}
 	if len(t.untested) == 0 || t.MaxRerunCount == 0 {
 		return nil
 	}
@@ -131,7 +142,8 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 		}
 	}
 	for _, runStage := range []func(context.Context) error{
-		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runLongTimeoutPlans, t.runDataRacePlans,
+		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runFirstLongTimeoutPlans,
+		t.runDataRacePlans, t.runLongTimeoutPlans, t.runSleepPlans, t.runFurtherReadPlans, t.repeatSleepPlans,
 	} {
 		if err := runStage(ctx); err != nil {
 			return err
@@ -302,11 +314,14 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 		isTested[hold.StepIndex], t.isShortened[hold.StepIndex] = !hold.IsLate, hold.IsShortened && !hold.IsLate
 		if hold.ReorderedCount > 0 {
 			step := t.baseline.Steps[hold.StepIndex]
-			t.overtakenSteps = append(t.overtakenSteps, hold.StepIndex)
+			t.overtakenSteps, t.isOvertaken[hold.StepIndex] = append(t.overtakenSteps, hold.StepIndex), true
 			t.overtakenKinds = append(t.overtakenKinds, formatCallKind(step.Op, getRootedPath(step.Path, t.request.Roots)))
 		}
 		if hold.HasPendingTimeout && !hold.IsLate {
 			t.timedSteps = append(t.timedSteps, hold.StepIndex)
+		}
+		if hold.HasSleep && !hold.IsLate {
+			t.sleepSteps = append(t.sleepSteps, hold.StepIndex)
 		}
 		if hold.HasLongTimeout && !hold.IsLate {
 			t.longTimedSteps = append(t.longTimedSteps, hold.StepIndex)
@@ -397,6 +412,7 @@ func (t *orderingTest) repeatProgram(ctx context.Context, plan capture.Plan) *ca
 	endTime := time.Now().Add(max(time.Until(t.deadline), 0) + gracePeriod + 2*steps[len(steps)-1].EndTime)
 	ctx, cancel := context.WithDeadlineCause(ctx, endTime, errors.New("it did not end after --rerun-timeout"))
 	defer cancel()
+	plan.IsUnowned = t.isUnowned
 	rerun := capture.Rerun{Plan: plan, Baseline: steps, Journal: t.journal}
 	rerun.HoldTime, rerun.Deadline, rerun.MaxTimeout = t.HoldTime, t.deadline, t.Timeout
 	log, err := t.runReplica(ctx, rerun)

@@ -66,6 +66,11 @@ type Plan struct {
 	// AwaitsTimeouts extends each hold past the timeouts of the calls in which the other tasks wait.
 	// AwaitsLongTimeouts also includes those of Hold.HasLongTimeout.
 	AwaitsTimeouts, AwaitsLongTimeouts bool
+	// SkipsSleeps ends the sleeps of all tasks at once during each hold, so that a watchdog or a limited number of polls expires.
+	SkipsSleeps bool
+	// IsUnowned holds the reads that their own task has not made in an earlier rerun. Only these can be held in another task,
+	// which may belong to the same pool, but may as well be polling.
+	IsUnowned map[int]bool
 }
 
 // StartOp is the Step.Op of a step without an effect, at which a task can be held: the start of a task or a program, whose Path
@@ -104,6 +109,11 @@ type Step struct {
 // IsRead includes an open with O_CREAT that has changed nothing, because it has only looked up its path.
 func (s Step) IsRead() bool { return s.ReadName != "" || s.Op == trace.Create && !s.HasSucceeded }
 
+// MayBelongToPool reports whether another task could make the next call of the task of s.
+func (s Step) MayBelongToPool() bool {
+	return s.HasPeers && s.Launcher == "" && (s.Op != StartOp || s.ReadName != "")
+}
+
 // Hold is the result of holding the call of one baseline step.
 type Hold struct {
 	StepIndex int
@@ -119,6 +129,8 @@ type Hold struct {
 	HasPendingTimeout bool
 	// HasLongTimeout is its counterpart for the timeouts between 30 s and Rerun.MaxTimeout, of timers and of tasks with further steps.
 	HasLongTimeout bool
+	// HasSleep is whether a task was asleep at its end, or has begun a sleep since the last step that has overtaken it.
+	HasSleep bool
 }
 
 // FileKey identifies an inode of the kernel. A new file can have the key of a deleted one.

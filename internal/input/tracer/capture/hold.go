@@ -42,6 +42,9 @@ type holder struct {
 	// at which those expire, and extensionTime the sum of such waits in this rerun.
 	isExtended                 bool
 	timeoutsEnd, extensionTime time.Duration
+	// skippedSleepCount counts the skipped sleeps of the current hold, and surplusStepCount the changes and marks without a match
+	// during all holds under Plan.SkipsSleeps.
+	skippedSleepCount, surplusStepCount int
 }
 
 // admitCall reports whether c may execute now. Otherwise c becomes h.heldCall.
@@ -53,15 +56,21 @@ func (h *holder) admitCall(c *call) bool {
 		index = h.matchStep(c.step)
 	}
 	if index == trace.None {
+		if h.SkipsSleeps && h.heldCall != nil && c.step.Op != StartOp && !c.isPlainOpen {
+			h.surplusStepCount++
+		}
 		return true // A loop of such calls must not extend a hold forever.
 	}
 	if c.step.Op != StartOp {
 		h.recordProgress(c, index)
 	}
 	_, isPlanned := slices.BinarySearch(h.StepIndexes, index)
+	isPlanned = isPlanned && h.surplusStepCount < maxSurplusStepCount
 	if isLate := h.lastReorderedIndex > index; isPlanned && h.heldCall == nil && (!isLate || !h.IsStrict) {
 		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index, IsLate: isLate}, true
 		h.hasEndTime, h.isExtended, h.timeoutsEnd, h.startTime = false, false, 0, h.clock.time
+		h.skippedSleepCount = 0
+		interruptSleeps(c.tasks)
 	}
 	return h.heldCall != c
 }
@@ -75,6 +84,7 @@ func (h *holder) recordProgress(c *call, index int) {
 	h.stepTimes[task], h.hasEndTime = h.clock.time, false
 	if h.heldCall != nil {
 		h.result.ReorderedCount++
+		h.result.HasSleep = false
 		h.lastReorderedIndex, c.isReordered = max(h.lastReorderedIndex, index), true
 	}
 }
@@ -94,7 +104,11 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 	if h.clock.time < h.endTime || h.awaitTimeouts(tasks) {
 		return false
 	}
-	for _, gap := range h.measureGaps(h.result.StepIndex) {
+	gaps := h.measureGaps(h.result.StepIndex)
+	for _, other := range tasks {
+		h.result.HasSleep = len(gaps) > 0 && (h.result.HasSleep || other.getSleepDuration(other.readBlockedCall()) >= minPollSleep)
+	}
+	for _, gap := range gaps {
 		h.result.IsShortened = h.result.IsShortened || h.clock.time < h.startTime+gapFactor*gap.next
 	}
 	return true

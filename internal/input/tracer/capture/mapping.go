@@ -38,7 +38,14 @@ type mappedFile struct {
 const unknownHash = 1
 
 func decodeMmap(c *call) {
-	if flags := c.getArgument(3); flags&unix.MAP_SHARED == 0 || flags&unix.MAP_ANONYMOUS != 0 {
+	flags := c.getArgument(3)
+	if flags&unix.MAP_ANONYMOUS != 0 {
+		return
+	}
+	if c.getArgument(2)&unix.PROT_WRITE == 0 || flags&unix.MAP_SHARED == 0 {
+		c.declareRead(argument{4, noArgument, false}) // Its hold delays the loads from the mapping.
+	}
+	if flags&unix.MAP_SHARED == 0 {
 		return
 	}
 	part := mappedRange{target: c.findDescriptor(c.getArgument(4)), offset: int64(c.getArgument(5)), length: int64(c.getArgument(1))}

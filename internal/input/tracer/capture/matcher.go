@@ -8,16 +8,16 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-// stepKey is a part of a Step. An empty field matches any value.
+// stepKey is a part of a Step. An empty task or path matches any value.
 type stepKey struct {
-	op         trace.Op
-	task, path string
+	op                   trace.Op
+	readName, task, path string
 }
 
 // listKeys returns the keys of s, the most specific first. A thread pool changes the task of a call between runs, and
 // a random name its path.
 func (s Step) listKeys() []stepKey {
-	return []stepKey{{s.Op, s.Task, s.Path}, {s.Op, "", s.Path}, {s.Op, s.Task, ""}, {s.Op, "", ""}}
+	return []stepKey{{s.Op, s.ReadName, s.Task, s.Path}, {s.Op, s.ReadName, "", s.Path}, {s.Op, s.ReadName, s.Task, ""}, {s.Op, s.ReadName, "", ""}}
 }
 
 // matcher pairs each call of a rerun with at most one step of the baseline.
@@ -29,16 +29,24 @@ type matcher struct {
 	taskQueues map[string][]int
 	// hasPath holds the paths of baseline.
 	hasPath map[string]bool
+	// baselinePaths maps each random path that the rerun has changed to that of the matching step.
+	baselinePaths map[string]string
+	// isReserved holds the indexes of the reads that match only a call of their own task.
+	isReserved map[int]bool
 	// outputEnds holds, for each step, the number of bytes that its task has then printed.
 	outputEnds []int64
 	// previousEndTimes holds, for each step, the EndTime of the previous one of its task, or 0.
 	previousEndTimes []time.Duration
 }
 
-func newMatcher(baseline []Step) *matcher {
+func newMatcher(baseline []Step, plan Plan) *matcher {
 	m := &matcher{
 		baseline: baseline, isMatched: make([]bool, len(baseline)),
 		queues: map[stepKey][]int{}, taskQueues: map[string][]int{}, hasPath: map[string]bool{},
+		baselinePaths: map[string]string{}, isReserved: map[int]bool{},
+	}
+	for _, index := range plan.StepIndexes {
+		m.isReserved[index] = baseline[index].IsRead() && !plan.IsUnowned[index]
 	}
 	outputLengths, endTimes := map[string]int64{}, map[string]time.Duration{}
 	for index, step := range baseline {
@@ -66,11 +74,24 @@ func (m *matcher) trimQueue(queue []int) []int {
 // matchStep returns the index of the baseline step that step repeats, or trace.None. A path that the baseline has too
 // is not random, so it matches no other, and neither does the process of a start.
 func (m *matcher) matchStep(step Step) int {
+	if baselinePath, isRandom := m.baselinePaths[step.Path]; isRandom && step.ReadName != "" {
+		step.Path = baselinePath
+	}
 	for _, key := range step.listKeys() {
+		if key.path == "" && (m.hasPath[step.Path] || step.Op == StartOp) {
+			continue
+		}
 		m.queues[key] = m.trimQueue(m.queues[key])
-		if queue := m.queues[key]; len(queue) > 0 && (key.path != "" || !m.hasPath[step.Path] && step.Op != StartOp) {
-			m.isMatched[queue[0]] = true
-			return queue[0]
+		for _, index := range m.queues[key] {
+			if matched := m.baseline[index]; !m.isMatched[index] && (!m.isReserved[index] || matched.Task == step.Task) {
+				if m.isMatched[index] = true; matched.Path != step.Path {
+					m.baselinePaths[step.Path] = matched.Path
+				}
+				if matched.NewPath != step.NewPath && step.NewPath != "" {
+					m.baselinePaths[step.NewPath] = matched.NewPath
+				}
+				return index
+			}
 		}
 	}
 	return trace.None
@@ -121,16 +142,16 @@ func (s Step) DescendsFrom(task string) bool { return strings.HasPrefix(s.Task+"
 func (m *matcher) measureGaps(heldIndex int) map[string]taskGaps {
 	held, ownNextIndex := m.baseline[heldIndex], len(m.baseline)
 	gapsByTask := map[string]taskGaps{}
-	if held.Op == StartOp {
-		if gap, hasGap := m.measureStartGap(heldIndex); hasGap {
-			gapsByTask[held.Task] = taskGaps{adjacent: gap}
-		}
-		return gapsByTask
-	}
 	isPending := func(index int) bool { return index > heldIndex && !m.isMatched[index] }
 	ownQueue := m.taskQueues[held.Task]
-	if position := slices.IndexFunc(ownQueue, isPending); position >= 0 && held.HasPeers && held.Launcher == "" {
+	if position := slices.IndexFunc(ownQueue, isPending); position >= 0 && held.MayBelongToPool() {
 		gapsByTask[held.Task] = taskGaps{adjacent: m.baseline[ownQueue[position]].EndTime - held.StartTime}
+	}
+	if held.Op == StartOp {
+		if gap, hasGap := m.measureStartGap(heldIndex); hasGap {
+			gapsByTask[held.Task] = taskGaps{adjacent: max(gap, gapsByTask[held.Task].adjacent)}
+		}
+		return gapsByTask
 	}
 	for _, index := range m.taskQueues[held.Task] {
 		if index > heldIndex && m.baseline[index].Op != trace.Mark {

@@ -2,9 +2,18 @@
 
 package capture
 
+import "golang.org/x/sys/unix"
+
 // What a task reads decides what it writes, so a change that does not wait for a read can damage the files too.
 
 func decodeDescriptorRead(c *call) { c.declareRead(firstDescriptor) }
+
+// decodeSeek declares a read if the result depends on the size or the holes of the file.
+func decodeSeek(c *call) {
+	if whence := int32(c.getArgument(2)); whence != unix.SEEK_SET && whence != unix.SEEK_CUR {
+		decodeDescriptorRead(c)
+	}
+}
 
 func decodeLookup(a argument) func(*call) {
 	return func(c *call) { c.declareRead(a) }

@@ -39,6 +39,9 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_SENDTO] = callType{"sendto", decodeDestination(4)}
 		callTypes[unix.SYS_SENDMSG] = callType{"sendmsg", decodeMessages}
 		callTypes[unix.SYS_SENDMMSG] = callType{"sendmmsg", decodeMessages}
+		callTypes[unix.SYS_NANOSLEEP] = callType{"nanosleep", decodeSleep}
+		callTypes[unix.SYS_CLOCK_NANOSLEEP] = callType{"clock_nanosleep", decodeSleep}
+		callTypes[unix.SYS_PSELECT6] = callType{"pselect6", decodeSleep}
 	}
 	return callTypes
 }
@@ -59,6 +62,8 @@ var commonCallTypes = map[uint64]callType{
 	unix.SYS_PREADV:     {"preadv", decodeDescriptorRead},
 	unix.SYS_PREADV2:    {"preadv2", decodeDescriptorRead},
 	unix.SYS_GETDENTS64: {"getdents64", decodeDescriptorRead},
+	unix.SYS_FSTAT:      {"fstat", decodeDescriptorRead},
+	unix.SYS_LSEEK:      {"lseek", decodeSeek},
 	unix.SYS_NEWFSTATAT: {"newfstatat", decodeLookup(followedPathAt)},
 	unix.SYS_STATX:      {"statx", decodeLookup(followedPathAt)},
 	unix.SYS_FACCESSAT:  {"faccessat", decodeLookup(followedPathAt)},

@@ -37,5 +37,8 @@ func listLegacyCallTypes(request Request) map[uint64]callType {
 	if request.RecordsCloses {
 		callTypes[unix.SYS_DUP2] = callType{"dup2", decodeClose(1)}
 	}
+	if request.Rerun != nil {
+		callTypes[unix.SYS_SELECT] = callType{"select", decodeSleep}
+	}
 	return callTypes
 }

@@ -14,13 +14,9 @@ import (
 )
 
 // readTimeout returns an upper bound of the time until the wait of t for an event times out, or 0 if t is in no such wait.
-// A plain sleep is none: it takes equally long in the baseline.
+// A plain sleep is none.
 func (t *task) readTimeout() time.Duration {
-	var number int
-	var a [5]uint64
-	if _, err := fmt.Sscan(readTaskFile(t.id, "syscall"), &number, &a[0], &a[1], &a[2], &a[3], &a[4]); err != nil {
-		return 0
-	}
+	number, a := t.readBlockedCall()
 	var timeout time.Duration
 	switch command := a[1] & futexCommandMask; {
 	case number == pollCall:
@@ -37,14 +33,30 @@ func (t *task) readTimeout() time.Duration {
 		timeout = t.readDuration(a[3], time.Nanosecond)
 	case number == unix.SYS_FUTEX && command == futexWaitBitset:
 		const realTimeFlag = 256
-		clock, now := int32(unix.CLOCK_MONOTONIC), unix.Timespec{}
+		clock := int32(unix.CLOCK_MONOTONIC)
 		if a[1]&realTimeFlag != 0 {
 			clock = unix.CLOCK_REALTIME
 		}
-		_ = unix.ClockGettime(clock, &now) // Both clocks always exist.
-		timeout = t.readDuration(a[3], time.Nanosecond) - time.Duration(now.Nano())
+		timeout = t.readTimeUntil(a[3], clock)
 	}
 	return max(timeout, 0)
+}
+
+// readBlockedCall returns the number and the arguments of the system call in which t is blocked. number is -1 if there is none.
+func (t *task) readBlockedCall() (number int, a [5]uint64) {
+	if _, err := fmt.Sscan(readTaskFile(t.id, "syscall"), &number, &a[0], &a[1], &a[2], &a[3], &a[4]); err != nil {
+		return -1, a
+	}
+	return number, a
+}
+
+// readTimeUntil returns the time until clock reaches the timespec at address, or 0 for an invalid clock.
+func (t *task) readTimeUntil(address uint64, clock int32) time.Duration {
+	var now unix.Timespec
+	if unix.ClockGettime(clock, &now) != nil {
+		return 0
+	}
+	return t.readDuration(address, time.Nanosecond) - time.Duration(now.Nano())
 }
 
 // readDuration returns the timespec or timeval at address, whose second field counts units. It returns 0 for an invalid

@@ -138,7 +138,7 @@ func (t *tracer) prepareFiles(directory string) error {
 			return err
 		}
 	} else {
-		t.holder = holder{Rerun: t.Rerun, matcher: newMatcher(t.Rerun.Baseline), stepTimes: map[string]time.Duration{}}
+		t.holder = holder{Rerun: t.Rerun, matcher: newMatcher(t.Rerun.Baseline, t.Rerun.Plan), stepTimes: map[string]time.Duration{}}
 		if err := restorePreimages(t.Rerun.Preimages); err != nil {
 			return err
 		}
@@ -370,6 +370,9 @@ func (t *tracer) finishCall(current *task) {
 	}
 	if c.spliceLength > 0 { // A system call preserves its argument registers.
 		c.setSpliceLength(registers, c.getArgument(spliceLengthIndex))
+	}
+	if c.isInterrupted {
+		_ = ptrace.SkipCall(current.id, registers, 0) // This also prevents its restart.
 	}
 	result := ptrace.GetResult(&registers)
 	if current.pendingCall = nil; result >= 0 && c.handleResult != nil {
