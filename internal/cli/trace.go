@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/base/heap"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/checker/readset"
 	"lakemoor.example/crashcut/internal/input"
@@ -20,11 +21,15 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 const checkerHelp = `The checker is stored in the trace, and is called as FILE IMAGE_DIRECTORY STDOUT_FILE, with a
 subdirectory per server and what the program had printed before the crash. It runs recovery, and
 exit status 0 passes. A FILE that ends in .star is a script whose check reads /NAME/... instead.`
+
+// tracerEngineEntry distinguishes a trace from those of other releases, whose tracers may miss calls or orders.
+var tracerEngineEntry = sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}
 
 // checkerFlags are the flags of the commands that write a trace with a checker.
 type checkerFlags struct{ checkerPath, outputPath string }
@@ -102,6 +107,7 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	for _, t := range executions {
 		t.Checker, t.Workload, t.Target = program, source, ""
 	}
+	executions[0].Execution.Coverage = append(executions[0].Execution.Coverage, tracerEngineEntry)
 	if err := trace.WriteFile(f.outputPath, executions...); err != nil {
 		return err
 	}
@@ -129,6 +135,7 @@ func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options tracer.O
 	if err := addCheckerVariables(ctx, request.Checker, request.Script, baseline); err != nil {
 		return err
 	}
+	request.Histories[0].Coverage = append(request.Histories[0].Coverage, tracerEngineEntry)
 	client, err := protocol.StartTarget(ctx, target, target.Path)
 	if err != nil {
 		return err

@@ -8,3 +8,10 @@
 - **Cost:** such a trace exits with 3 under `--require-complete`.
 - **Test:** `TestSearchOfAnotherBuildIsABound`; cases `builds/trace-keeps-the-search-of-another-build` and
   `operations/earlier-single-rank-trace-passes`.
+
+## Traced programs
+
+- **Found by:** the independent test of stored data at ea67109b. A pool without a wait was `PASSED` if 76ef93c had traced it.
+- **Cause:** such a trace has no target to compare.
+- **Fix:** `trace` and `import` store the engine version, as the hidden coverage entry `tracer_engine`. A trace with a checker and without this engine's entry is at best `BOUNDED`.
+- **Test:** case `tracing/trace-of-an-earlier-tracer-is-bounded`.

@@ -60,6 +60,9 @@ const ContractSummary = "contract_summary"
 // separated by spaces. Two runs have the same order if they share one.
 const CallOrders = "call_orders"
 
+// TracerEngine is the ScheduleCoverage.Kind whose Text is the engine version that has traced or imported a program.
+const TracerEngine = "tracer_engine"
+
 // CoveredPairs is the ScheduleCoverage.Kind for which HasCoveredPairs holds.
 const CoveredPairs = "covered_pairs"
 

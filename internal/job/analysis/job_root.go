@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
@@ -72,13 +73,17 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 
 // lacksScheduleSearch reports whether spec.Target has not searched the schedules and placements of the trace at tracePath,
 // which does not state a bound itself. The search of another build rests on that build's recovery, oracle and engine.
+// For a traced program, the tracer of this engine must have made the search.
 func lacksScheduleSearch(spec job.Spec, tracePath string) bool {
 	first, err := trace.ReadFileWithoutData(tracePath)
 	statesBound := func(entry sdktrace.ScheduleCoverage) bool {
 		return entry.Kind == sdktrace.ScheduleBound && entry.Text == sdktrace.TestedSchedules
 	}
-	return err == nil && first.Target != "" && first.Target != spec.Target.String() && len(first.Checker) == 0 &&
-		!slices.ContainsFunc(first.Execution.Coverage, statesBound)
+	if err == nil && len(first.Checker) > 0 {
+		return !slices.Contains(first.Execution.Coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}) &&
+			!slices.ContainsFunc(first.Execution.Coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound })
+	}
+	return err == nil && first.Target != "" && first.Target != spec.Target.String() && !slices.ContainsFunc(first.Execution.Coverage, statesBound)
 }
 
 // startTrace sets the children of the unit that has stored the job's trace.

@@ -24,7 +24,7 @@ func ListScheduleCoverage(execution trace.Execution) (entries []report.CoverageE
 		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
 	}
 	for _, entry := range execution.Coverage {
-		if !slices.Contains([]string{trace.ContractSummary, trace.CoveredPairs, trace.DeferredRaces, trace.CallOrders}, entry.Kind) {
+		if !slices.Contains([]string{trace.ContractSummary, trace.CoveredPairs, trace.DeferredRaces, trace.CallOrders, trace.TracerEngine}, entry.Kind) {
 			entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
 		}
 	}
