@@ -1,0 +1,11 @@
+# A limited number of polls, or a watchdog that sleeps, counted as a wait
+
+- **Symptom:** a program that reports success after 600 polls, or after its watchdog has ended the save, was `BOUNDED`.
+- **Cause:** a hold outlasted only timers and the timeouts of waits for an event, and no plain sleep.
+- **Fix:** if a task sleeps at the end of a hold, another rerun ends the sleeps of all tasks at once during that hold. For a loop that counts, and for a watchdog,
+  that equals a slower held call, so the order is one that the program permits. A loop that reads the clock only polls more often.
+- **Limits:** 1,000 sleeps per hold, and 16 additional changes or printed lines per rerun, because a heartbeat would multiply the crash states.
+- **Rejected:** waiting in real time. Each correct poll and each sleeping daemon thread would take all of `--rerun-timeout`.
+- **Cost:** about four more reruns for a program that polls. A shell starts 1,000 processes in each of their holds, which takes a few core-seconds.
+- **Test:** the cases `tracing/limited-polls-count-as-wait` and `tracing/sleeping-watchdog-counts-as-wait`.
+- **Still open:** `tracing/thousands-of-polls-count-as-wait`, and deadlines. Ending a timed wait early does not help, because runtimes read the clock and wait again.
