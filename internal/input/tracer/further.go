@@ -94,10 +94,46 @@ func (t *orderingTest) holdPastLongTimeouts(ctx context.Context, reservedRerunCo
 	return err
 }
 
-// runSleepPlans holds t.sleepSteps again, while the sleeps of the other tasks end at once.
-func (t *orderingTest) runSleepPlans(ctx context.Context) (err error) {
-	t.sleepSteps, err = t.holdPastTimeouts(ctx, t.sleepSteps, capture.Plan{SkipsSleeps: true})
+// runSleepPlans holds t.sleepSteps again, while the sleeps of the other tasks end at once. Such a hold is costly, and a task
+// that waits for a step also waits for those before it, so the last step of a sequence stands for the others unless it is overtaken.
+func (t *orderingTest) runSleepPlans(ctx context.Context) error {
+	var sequences [][]int
+	var lastSteps []int
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(t.sleepSteps))) {
+		if last := len(sequences) - 1; last >= 0 && isSequential(t.baseline.Steps, lastSteps[last], index) {
+			sequences[last], lastSteps[last] = append(sequences[last], index), index
+		} else {
+			sequences, lastSteps = append(sequences, []int{index}), append(lastSteps, index)
+		}
+	}
+	pending, err := t.holdPastTimeouts(ctx, lastSteps, capture.Plan{SkipsSleeps: true})
+	t.sleepSteps = nil
+	for position, sequence := range sequences {
+		if slices.Contains(pending, lastSteps[position]) {
+			t.sleepSteps = append(t.sleepSteps, sequence...)
+		} else if t.needsEarlierHolds[lastSteps[position]] {
+			t.sleepSteps = append(t.sleepSteps, sequence[:len(sequence)-1]...)
+		}
+	}
 	return err
+}
+
+// isSequential reports whether steps[last], and each change and mark since steps[first], belongs to the task of that or to one that
+// it has created since.
+func isSequential(steps []capture.Step, first, last int) bool {
+	isLaterTask := map[string]bool{steps[first].Task: true}
+	for _, step := range steps[first+1 : last+1] {
+		if _, isKnown := isLaterTask[step.Task]; !isKnown {
+			isLaterTask[step.Task] = step.DescendsFrom(steps[first].Task) &&
+				!slices.ContainsFunc(steps[:first], func(earlier capture.Step) bool {
+					return earlier.Task != steps[first].Task && earlier.DescendsFrom(steps[first].Task) && step.DescendsFrom(earlier.Task)
+				})
+		}
+		if step.Op != capture.StartOp && !isLaterTask[step.Task] {
+			return false
+		}
+	}
+	return isLaterTask[steps[last].Task]
 }
 
 // repeatSleepPlans calls runSleepPlans as long as that tests further steps.
@@ -119,11 +155,16 @@ func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, 
 		plans[index] = template
 	}
 	for _, log := range t.repeatInParallel(ctx, plans) {
-		if _, err := t.addRerun(ctx, log); err != nil {
+		hasDiverged, err := t.addRerun(ctx, log)
+		if err != nil {
 			return nil, err
 		}
 		pending = slices.DeleteFunc(pending, func(index int) bool { return slices.Contains(log.UnreachedStarts, index) })
+		for _, index := range log.UnreachedStarts {
+			t.needsEarlierHolds[index] = true
+		}
 		for _, hold := range log.Holds {
+			t.needsEarlierHolds[hold.StepIndex] = hasDiverged || hold.ReorderedCount > 0
 			isPending := template.AwaitsTimeouts && hold.HasPendingTimeout
 			if template.AwaitsLongTimeouts {
 				isPending = hold.HasLongTimeout

@@ -36,6 +36,8 @@ type orderingTest struct {
 	longTimedSteps []int
 	// sleepSteps is its counterpart for Hold.HasSleep.
 	sleepSteps []int
+	// needsEarlierHolds holds the steps whose latest hold in holdPastTimeouts was overtaken, has changed the run, or was not reached.
+	needsEarlierHolds map[int]bool
 	// isUnowned is capture.Plan.IsUnowned for all reruns.
 	isUnowned map[int]bool
 	// isOvertaken holds each step that has been in overtakenSteps, and isDropped each former candidate that a rerun has not made.
@@ -86,6 +88,7 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 func (t *orderingTest) setBaseline(baseline *capture.Log) {
 	t.baseline, t.expectedEffects = baseline, listEffects(baseline)
 	t.untested, t.isCandidate, t.isShortened = nil, map[int]bool{}, map[int]bool{}
+	t.needsEarlierHolds = map[int]bool{}
 	t.isUnowned, t.isOvertaken, t.isDropped = map[int]bool{}, map[int]bool{}, map[int]bool{}
 	t.dataRaces = slices.Concat(listReadCandidates(baseline.Steps), listWriteCandidates(baseline.Steps))
 	t.firstCandidates, t.isConcurrent = listCandidates(baseline.Steps)

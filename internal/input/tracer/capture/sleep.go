@@ -35,7 +35,7 @@ func decodeSleep(c *call) {
 	switch {
 	case !h.SkipsSleeps:
 	case h.heldCall != nil && h.skippedSleepCount < maxSkippedSleepCount && h.surplusStepCount < maxSurplusStepCount:
-		h.skippedSleepCount, h.hasEndTime = h.skippedSleepCount+1, false
+		h.skippedSleepCount, h.endTime = h.skippedSleepCount+1, max(h.endTime, h.clock.time+h.HoldTime)
 		c.denyCall(0)
 	default:
 		c.isSleep, c.handleResult = true, func(int64) {}
