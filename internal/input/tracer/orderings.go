@@ -50,6 +50,8 @@ type orderingTest struct {
 	rerunCount      int
 	// isConcurrent is whether the order of some steps rests on a test, and not only on fork, wait and pipes.
 	isConcurrent bool
+	// bound is the result of formatBound before runLastPlans, or empty.
+	bound string
 	// failures holds the errors of the reruns that a hold has made fail.
 	failures []string
 }
@@ -80,9 +82,30 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if t.rerunCount == 0 && (t.isConcurrent || len(t.isCandidate) > 0) {
 		r.addBound(observedSchedule)
 	} else if t.isConcurrent || len(t.untested)+len(t.failures) > 0 {
-		const format = "%d tested schedules, with %d of %d calls held and a hold time of %v"
-		r.addBound(fmt.Sprintf(format, 1+t.rerunCount, len(t.isCandidate)-len(t.untested), len(t.isCandidate), r.HoldTime))
+		r.addBound(cmp.Or(t.bound, t.formatBound()))
 	}
+}
+
+func (t *orderingTest) formatBound() string {
+	const format = "%d tested schedules, with %d of %d calls held and a hold time of %v"
+	return fmt.Sprintf(format, 1+t.rerunCount, len(t.isCandidate)-len(t.untested), len(t.isCandidate), t.HoldTime)
+}
+
+// runLastPlans skips sleeps and holds further reads. How many of those reruns a program needs depends on its timing, so they
+// change neither the bound nor the overtaken kinds, by which a baseline recognizes an unchanged program.
+func (t *orderingTest) runLastPlans(ctx context.Context) error {
+	previousRerunCount, overtakenKinds := t.rerunCount, slices.Clone(t.overtakenKinds)
+	t.bound = t.formatBound()
+	for _, runStage := range []func(context.Context) error{t.runSleepPlans, t.runFurtherReadPlans, t.repeatSleepPlans} {
+		if err := runStage(ctx); err != nil {
+			return err
+		}
+	}
+	if t.overtakenKinds = overtakenKinds; t.rerunCount > previousRerunCount {
+		const text = "further tested schedules, with skipped sleeps or other held reads"
+		t.coverage = append(t.coverage, sdktrace.ScheduleCoverage{Kind: "further_schedules", Text: text, Count: t.rerunCount - previousRerunCount})
+	}
+	return nil
 }
 
 func (t *orderingTest) setBaseline(baseline *capture.Log) {
@@ -146,7 +169,7 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	}
 	for _, runStage := range []func(context.Context) error{
 		t.runTimeoutPlans, t.runFurtherPlans, t.runDirectedPlans, t.repeatTimeoutPlans, t.runFirstLongTimeoutPlans,
-		t.runDataRacePlans, t.runLongTimeoutPlans, t.runSleepPlans, t.runFurtherReadPlans, t.repeatSleepPlans,
+		t.runDataRacePlans, t.runLongTimeoutPlans, t.runLastPlans,
 	} {
 		if err := runStage(ctx); err != nil {
 			return err
