@@ -100,7 +100,7 @@ func (t *orderingTest) runSleepPlans(ctx context.Context) error {
 	var sequences [][]int
 	var lastSteps []int
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(t.sleepSteps))) {
-		if last := len(sequences) - 1; last >= 0 && isSequential(t.baseline.Steps, lastSteps[last], index) {
+		if last := len(sequences) - 1; last >= 0 && !t.needsEarlierHolds[index] && isSequential(t.baseline.Steps, lastSteps[last], index) {
 			sequences[last], lastSteps[last] = append(sequences[last], index), index
 		} else {
 			sequences, lastSteps = append(sequences, []int{index}), append(lastSteps, index)
@@ -112,7 +112,9 @@ func (t *orderingTest) runSleepPlans(ctx context.Context) error {
 		if slices.Contains(pending, lastSteps[position]) {
 			t.sleepSteps = append(t.sleepSteps, sequence...)
 		} else if t.needsEarlierHolds[lastSteps[position]] {
-			t.sleepSteps = append(t.sleepSteps, sequence[:len(sequence)-1]...)
+			for _, index := range sequence[:len(sequence)-1] { // The next round holds each of them.
+				t.sleepSteps, t.needsEarlierHolds[index] = append(t.sleepSteps, index), true
+			}
 		}
 	}
 	return err

@@ -36,7 +36,8 @@ type orderingTest struct {
 	longTimedSteps []int
 	// sleepSteps is its counterpart for Hold.HasSleep.
 	sleepSteps []int
-	// needsEarlierHolds holds the steps whose latest hold in holdPastTimeouts was overtaken, has changed the run, or was not reached.
+	// needsEarlierHolds holds the steps whose latest hold in holdPastTimeouts was overtaken, has changed the run, or was not reached,
+	// and those for which such a step has stood.
 	needsEarlierHolds map[int]bool
 	// isUnowned is capture.Plan.IsUnowned for all reruns.
 	isUnowned map[int]bool

@@ -96,6 +96,9 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 			return false
 		}
 	}
+	if h.skippedSleepCount > maxSkippedSleepCount {
+		return true // An earlier rerun has waited for the real sleeps.
+	}
 	if !h.hasEndTime {
 		h.endTime, h.hasEndTime = h.computeEndTime(), true
 		h.clock.startTick(tasks)

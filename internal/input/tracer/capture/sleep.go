@@ -15,7 +15,7 @@ import (
 const (
 	// minPollSleep excludes the shorter sleeps, with which runtimes and MPI libraries spin.
 	minPollSleep = 5 * time.Millisecond
-	// maxSkippedSleepCount bounds the sleeps that one hold skips.
+	// maxSkippedSleepCount is the longest loop that can expire. The next sleep ends the hold.
 	maxSkippedSleepCount = 1000
 	// maxSurplusStepCount ends the skipping before a heartbeat has multiplied the crash states of the execution.
 	maxSurplusStepCount = 16
@@ -34,7 +34,7 @@ func decodeSleep(c *call) {
 	h.result.HasSleep = true // The next hold resets it.
 	switch {
 	case !h.SkipsSleeps:
-	case h.heldCall != nil && h.skippedSleepCount < maxSkippedSleepCount && h.surplusStepCount < maxSurplusStepCount:
+	case h.heldCall != nil && h.skippedSleepCount <= maxSkippedSleepCount && h.surplusStepCount < maxSurplusStepCount:
 		h.skippedSleepCount, h.endTime = h.skippedSleepCount+1, max(h.endTime, h.clock.time+h.HoldTime)
 		c.denyCall(0)
 	default:
