@@ -19,7 +19,7 @@ import (
 const maximumProbeRequests = 2048
 
 // HasSameResult implements record.Job.HasSameResult.
-func HasSameResult(message wire.Request, earlierReply, laterReply []byte) bool {
+func HasSameResult(message wire.Request, earlierReply, laterReply []byte, repeatRequest func() []byte) bool {
 	var in request
 	var earlier, later response
 	if errors.Join(wire.Decode(message.Message, &in), wire.Decode(earlierReply, &earlier), wire.Decode(laterReply, &later)) != nil {
@@ -37,7 +37,20 @@ func HasSameResult(message wire.Request, earlierReply, laterReply []byte) bool {
 		return isSame
 	}
 	unchanged, changed := runResultProbe(in.Operation, earlier, earlier), runResultProbe(in.Operation, earlier, later)
-	return unchanged.hasSentOperation && slices.Equal(unchanged.results, changed.results)
+	if unchanged.hasSentOperation {
+		return slices.Equal(unchanged.results, changed.results)
+	}
+	// Without the client, only a field that changes with no request in between is known to be a statistic.
+	repeated := *decodeMessage[response](repeatRequest())
+	for index := range reflect.TypeFor[response]().NumField() {
+		isEqualIn := func(out response) bool {
+			return reflect.DeepEqual(reflect.ValueOf(out).Field(index).Interface(), reflect.ValueOf(later).Field(index).Interface())
+		}
+		if reflect.TypeFor[response]().Field(index).IsExported() && !isEqualIn(earlier) && isEqualIn(repeated) {
+			return false
+		}
+	}
+	return true
 }
 
 // replaceResults returns out with those fields of source that are results in every build.

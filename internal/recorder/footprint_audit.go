@@ -63,7 +63,7 @@ type auditedRead struct {
 
 type footprintAudit struct {
 	describeRequest func(wire.Request, []byte) instrument.Footprint
-	hasSameResult   func(request wire.Request, earlier, later []byte) bool
+	hasSameResult   func(request wire.Request, earlier, later []byte, repeatRequest func() []byte) bool
 	changes         changeLog
 	reads           []*auditedRead
 	// isAbsent holds the objects that do not exist yet, or no longer. The responses about them reach no client.
@@ -162,25 +162,33 @@ func (a *footprintAudit) repeatReads(rank *tracedRank, request wire.Request, foo
 	clear(a.usedServers)
 }
 
-func (a *footprintAudit) repeatRead(r *recorder, read *auditedRead) {
+// sendRead returns the response to read, or nil if the audit must end.
+func (a *footprintAudit) sendRead(r *recorder, read *auditedRead) []byte {
 	r.taskCount++
 	input := stepInput{Kind: requestStep, Task: r.taskCount, Now: r.clock.now, Messages: [][]byte{bytes.Clone(read.request.Message)}}
 	output, err := r.endpoints[read.request.Server].runStep(input, new([]byte))
 	if err != nil || len(output.Actions) != 1 || output.Actions[0].Kind != endAction {
 		a.cost = math.MaxInt // The server waits for something that the recorder does not know.
+		return nil
+	}
+	a.cost += auditRequestCost + len(output.Actions[0].Message)
+	return bytes.Clone(output.Actions[0].Message)
+}
+
+func (a *footprintAudit) repeatRead(r *recorder, read *auditedRead) {
+	response := a.sendRead(r, read)
+	if response == nil {
 		return
 	}
-	response := output.Actions[0].Message
-	a.cost += auditRequestCost + len(response)
 	footprint := a.describeRequest(read.request, response)
 	isDeclared := func(later instrument.Footprint) bool { return conflictsWithRead(later, footprint) }
-	if read.hasResponse && !read.hasLaterConflict && !slices.ContainsFunc(read.laterFootprints, isDeclared) && a.hasNewResult(read, response) {
+	if read.hasResponse && !read.hasLaterConflict && !slices.ContainsFunc(read.laterFootprints, isDeclared) && a.hasNewResult(r, read, response) {
 		for _, later := range selectChanges(read.laterFootprints) {
 			a.addConflict(read.footprint, later, false)
 			a.addConflict(footprint, later, false)
 		}
 	}
-	read.footprint, read.response, read.hasResponse, read.laterFootprints = footprint, bytes.Clone(response), true, nil
+	read.footprint, read.response, read.hasResponse, read.laterFootprints = footprint, response, true, nil
 	read.hasLaterConflict = false
 }
 
@@ -192,8 +200,9 @@ func conflictsWithRead(change, read instrument.Footprint) bool {
 	return schedule.HasConflict(changeStep.Accesses, readStep.Accesses)
 }
 
-func (a *footprintAudit) hasNewResult(read *auditedRead, response []byte) bool {
-	return !bytes.Equal(response, read.response) && (a.hasSameResult == nil || !a.hasSameResult(read.request, read.response, response))
+func (a *footprintAudit) hasNewResult(r *recorder, read *auditedRead, response []byte) bool {
+	repeatRequest := func() []byte { return a.sendRead(r, read) }
+	return !bytes.Equal(response, read.response) && (a.hasSameResult == nil || !a.hasSameResult(read.request, read.response, response, repeatRequest))
 }
 
 // selectChanges returns those of footprints that declare a change, or all if none does.

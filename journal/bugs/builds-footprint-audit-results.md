@@ -11,6 +11,6 @@
   with a version, passed with a narrow footprint, and a correct build with a status text lost its verdict.
 - **Its fix:** the type no longer matters. If only new fields differ, `HasSameResult` runs the build's client on made-up responses, once with the earlier values and once with a
   change to the later ones. The field is a result if a lookup, listing, size or read then returns something else. The made-up data changes in each round, which shows a cache.
-  Every field counts if these reads never send the operation, so a statistic in the response to such an operation adds conflicts.
+  If these reads never send the operation, a field is a statistic only if an immediate repetition changes it, so a count of writes in such a response adds conflicts.
 - **Cost:** more repeated reads on a build with a new operation, within the same limit. About 400 requests without servers per changed statistic.
 - **Test:** `TestFootprintAuditComparesResultsAndRanges`, `TestFootprintAuditCoversAResultInANewNumericField`.

@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/mutants/overlay"
@@ -135,6 +136,11 @@ func TestFootprintAuditCoversAResultInANewNumericField(t *testing.T) {
 			edits: slices.Concat(narrowListingEdits, addResponseField("ItemCount int", countStatement, ""),
 				newEdit("stripefs/client.go", "List", "return out.Names", listStatement+"; return out.Names"),
 				newEdit("stripefs/client.go", "", `"errors"`, `"errors"; "fmt"`)),
+		},
+		{
+			name: "statistic-of-a-new-read", script: strings.Replace(independentRanksScript, "io.read_file(", "io.open(", 1),
+			edits: slices.Concat(addResponseField("Count int", `out.Count = requestCount`, ""), addOperationToOpen(""),
+				newEdit(footprintSourceFile, "addRequest", "case opList:", "case opCheckAccess: b.addAccess(instrument.ReadAccess, existence); case opList:")),
 		},
 		{name: "version-of-a-cache", script: listingRaceScript, title: "check", edits: cacheEdits},
 		{
