@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
-	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // This file decides which errors of an execution of the search are premature timeouts. See await.go for the terms.
@@ -143,7 +142,7 @@ func (e steppedExecution) listUntoleratedIDs(
 	}
 	isBounded := task.IsBounded || task.Sample != nil
 	if hasToleratedCalls := slices.ContainsFunc(callIDs, task.IsTolerated); isBounded || hasToleratedCalls {
-		needsRace, err := e.needsPartialResult(rank, candidate, runEarly, runProbe)
+		needsRace, err := e.needsPartialResult(rank, candidate, hasToleratedCalls, runEarly, runProbe)
 		if err != nil || needsRace && hasToleratedCalls {
 			return nil, err
 		} else if needsRace {
@@ -181,8 +180,8 @@ func (e steppedExecution) listUnpassedTests(
 	return ids, nil
 }
 
-// precedesRefusedCall reports whether rank also makes its refused call, or another with that path, if the loop of candidate
-// waits for the other ranks. A loop whose other exit skips the call does not wait for it.
+// precedesRefusedCall reports whether rank also makes its refused call if the loop of candidate waits for the other ranks. Unless
+// that loop changes files, another call with that path suffices. A loop whose other exit skips the call does not wait for it.
 func (e steppedExecution) precedesRefusedCall(rank *tracedRank, candidate *timeout, runProbe probeFunction) (bool, error) {
 	refused, pauseStep := rank.observations[len(rank.observations)-1], rank.observations[candidate.start].steps[0]
 	probed, err := runProbe(pauseStep, newDelayRestriction(rank.index))
@@ -194,7 +193,7 @@ func (e steppedExecution) precedesRefusedCall(rank *tracedRank, candidate *timeo
 		if step.Rank != rank.index {
 			continue
 		}
-		if hasStep = true; step.Site == refused.site || step.Path == refused.path || step.Call != trace.None && probed.trace.Calls[step.Call].Path == refused.path {
+		if hasStep = true; step.Site == refused.site || probed.getStepPath(step) == refused.path && candidate.changeCount == refused.changeCount {
 			return true, nil
 		}
 	}

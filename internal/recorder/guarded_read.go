@@ -7,8 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A wait guards a later read if the rank reaches that read in the same local state after a timeout as after a success. The rank
-// then only learns of the timeout from the read. If it never survives the result of that read, the error needs no other race,
+// A wait guards a later read if the rank reaches that read with the same local state and changes after a timeout as after a success.
+// The rank then only learns of the timeout from the read. If it never survives the result of that read, the error needs no other race,
 // even though the rank tolerates the timeout with other results of the read.
 
 // maximumTestCount is the number of observations after a timeout that it can guard.
@@ -99,7 +99,8 @@ func (e steppedExecution) findGuardedTest(rank *tracedRank, candidate *timeout, 
 		default:
 			counterpart = -1
 		}
-		if counterpart >= 0 && slices.Contains(tests, index) && !observed.hasSameResult(delayed[counterpart]) {
+		if counterpart >= 0 && slices.Contains(tests, index) && !observed.hasSameResult(delayed[counterpart]) &&
+			slices.Equal(rank.listChangesBefore(observed), probed.ranks[rank.index].listChangesBefore(delayed[counterpart])) {
 			guarded = index
 		}
 	}
@@ -118,4 +119,14 @@ func (e steppedExecution) findGuardedTest(rank *tracedRank, candidate *timeout, 
 // firstAttempt if that is earlier.
 func (e steppedExecution) findFirstSeenChange(rank *tracedRank, firstAttempt, test int) int {
 	return slices.Min(append(e.listRacingChanges(rank, test), rank.observations[firstAttempt].steps[0]))
+}
+
+// listChangesBefore describes the steps with a change that t has made before observed.
+func (t *tracedRank) listChangesBefore(observed observation) (changes []string) {
+	for _, step := range t.recorder.stepper.steps[:observed.steps[0]] {
+		if step.Rank == t.index && step.isChange {
+			changes = append(changes, fmt.Sprintln(step.Site, step.Name, t.recorder.getStepPath(step)))
+		}
+	}
+	return changes
 }

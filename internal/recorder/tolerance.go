@@ -111,9 +111,12 @@ func (ids timeoutIDs) hashMissedTest(later []observation) uint64 {
 }
 
 // needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen,
-// or one that overwrites another. A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race.
+// or any one of them. A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race. Without
+// testsEachChange, it tries only the first change and those that overwrite another.
 // It also holds if rank has a race outside its waits, which may correlate with the results, or if no result ends the loop.
-func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, runEarly delayedProbe, runProbe probeFunction) (bool, error) {
+func (e steppedExecution) needsPartialResult(
+	rank *tracedRank, ended *timeout, testsEachChange bool, runEarly delayedProbe, runProbe probeFunction,
+) (bool, error) {
 	start, lastRound := rank.findFirstAttempt(ended), rank.observations[ended.lastStart:ended.end]
 	// A first attempt can precede the loop, whose equal statement then overwrites its result.
 	isRepeated := func(attempt observation) bool {
@@ -128,6 +131,10 @@ func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, r
 			return true, nil
 		}
 	}
+	// A recursion may also do work, unless each round has one read and the recursion itself calls fail.
+	if site := rank.getErrorSite(); ended.loop == nil && (len(lastRound) > 1 || describeFrames(site) == fmt.Sprint(site.ListFrames())) {
+		return true, nil
+	}
 	if endsEarly, err := rank.endsByResult(ended, runEarly, runProbe); err != nil || !endsEarly {
 		return true, err
 	}
@@ -140,7 +147,8 @@ func (e steppedExecution) needsPartialResult(rank *tracedRank, ended *timeout, r
 	slices.Sort(seen)
 	seen = slices.Compact(seen)
 	for index, change := range seen {
-		if index > 0 && !slices.ContainsFunc(seen[:index], func(earlier int) bool { return schedule.HasConflict(e.accesses[earlier], e.accesses[change]) }) {
+		isOverwritten := func(earlier int) bool { return schedule.HasConflict(e.accesses[earlier], e.accesses[change]) }
+		if index > 0 && !testsEachChange && !slices.ContainsFunc(seen[:index], isOverwritten) {
 			continue
 		}
 		probed, err := runProbe(change, newPreferenceRestriction(rank.index))
