@@ -131,7 +131,10 @@ func (e steppedExecution) needsPartialResult(
 			return true, nil
 		}
 	}
-	// A recursion may also do work, unless each round has one read and the recursion itself calls fail.
+	// A loop without a counter may be a monitor. A recursion may also do work, unless each round has one read and it calls fail itself.
+	if ended.loop != nil && ended.isInferred {
+		return true, nil
+	}
 	if site := rank.getErrorSite(); ended.loop == nil && (len(lastRound) > 1 || describeFrames(site) == fmt.Sprint(site.ListFrames())) {
 		return true, nil
 	}

@@ -1,7 +1,7 @@
 # Waits with two last tests, quorums and heartbeats failed
 
 - **Found by:** the independent tests of timeouts at 3e5df520 and earlier.
-- **Symptom:** `FAILED` for a correct wait with two last tests, or with a test of another file; for a quorum with a list of delays, a first read before its loop,
+- **Symptom:** `FAILED` for a correct wait with two last tests, or with a test of another file; for a quorum with a first read before its loop,
   markers that `rename` publishes, or results in a message; for a recursion in stages; for a heartbeat before a refused call; for a request in each attempt; for a loop
   that needs its result twice; and for a marker that is removed during the last attempt. No verdict for `count < 1000 or fail(…)`.
 - **Cause:** a rank that passed the first test counted as tolerating the timeout. The other rules took a shape of the execution for a race, without trying it.
@@ -19,6 +19,7 @@
   - An extended limit passes `stuck_wait_after_race_of_producers`, unless the other ranks have no race left.
   - Equal variables alone pass `last_tests_with_result_in_file`, so the rank must also have made the same changes.
   - A quorum of any recursion passes `work_recursion_until_stop_flag`, so it must have one read per round and call `fail` itself.
+  - A quorum of a loop without a counter passes `last_listing_of_a_loop_without_counter`, so `quorum_with_list_of_delays` stays a finding.
   - Any read of the polled path before the loop lets a bound cover `quorum_with_first_listing`.
   - Probes before only the first and the overwriting changes pass `assertion_on_count`.
 - **Cost:** two or three executions per class whose `fail` follows a tolerated timeout, one per change that a quorum has seen, and one restart of the search. One encoding of the variables for each of

@@ -116,7 +116,7 @@ def run(io, rank):
 
 func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
 	t.Parallel()
-	testutil.RequireValue(searchScript(t, generateWaitingScript(1153).source, 0))(t)
+	testutil.RequireValue(searchScriptToBound(t, generateWaitingScript(1153).source, 0, 2))(t)
 }
 
 // searchScript searches source with schedule.Search.Lead set to lead, until it is complete or a class has a rank error.
