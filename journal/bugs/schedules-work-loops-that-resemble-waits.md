@@ -18,3 +18,5 @@
   of the work loop. The bounded searches of the scripts in `testdata/errors` need about 15% more executions.
 - **Test:** `work_loop_succeeds_once`, `work_loop_break_by_counter`, `work_loop_inner_retry`, `work_once_*`, `work_until_*`, `work_with_*` and `wait_rounds_*` in
   `TestScriptsHaveTheirRankErrors`; `TestBoundCoversAnErrorWhoseTimeoutIsToleratedOnlyAfterTwoReversals`.
+- **Open:** no probe reverses an earlier read with a change that would end the wait, although a later change can undo that one
+  (`TestBoundCoversAnErrorAfterAReadOfATransientMarker`). A bound of 2 also covers a `fail` that uses a copy of the listing before a quorum's loop. Not tried.

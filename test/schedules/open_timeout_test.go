@@ -230,3 +230,16 @@ def run(io, rank):
 		})
 	}
 }
+
+func TestBoundCoversAnErrorAfterAReadOfATransientMarker(t *testing.T) {
+	t.Parallel()
+	source := generateWaitingScript(8001737).source
+	if _, err := searchScript(t, source, -1); err == nil {
+		t.Error("the complete search lacks the error")
+	}
+	var violation error
+	if _, err := searchScriptToBound(t, source, 0, 1); err == nil {
+		violation = errors.New("the classes with up to 1 preemption lack the error")
+	}
+	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` that needs a timeout and an earlier read of what the wait itself polls", violation)
+}
