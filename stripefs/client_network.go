@@ -20,6 +20,8 @@ type clientNetwork struct {
 	sharesFence bool
 	attemptState
 	write *announcedWrite
+	// isReading is whether the client is inside readWithSize.
+	isReading bool
 	// writers is requestEnvelope.Writers.
 	writers []string
 	// file and accesses become those of the next requestEnvelope to a metadata server.
@@ -62,7 +64,7 @@ func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 		}
 		n.noteReply(decodeMessage[request](requests[index].Message), &reply)
 		responses[index] = reply.message
-		if err := n.sendWriteConflicts(&envelopes[index], reply.Writers); err != nil {
+		if err := n.sendWriteConflicts(&envelopes[index], &reply); err != nil {
 			return nil, err
 		}
 	}

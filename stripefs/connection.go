@@ -65,13 +65,15 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 
 // resendUntilResponse waits for a server that is down as long as for a lock.
 func (c *connection) resendUntilResponse(requests []wire.Request) ([][]byte, error) {
-	return c.resendRequests(requests, maximumAttempts)
+	return c.resendRequests(requests, isConnectionLost)
 }
 
-// resendRequests sends each of requests until it has a response, at most attemptCount times.
-func (c *connection) resendRequests(requests []wire.Request, attemptCount int) (responses [][]byte, err error) {
+func isConnectionLost(err error) bool { return errors.Is(err, wire.ErrConnectionLost) }
+
+// resendRequests sends each of requests until it has a response, or needsResend is false for the error of an exchange.
+func (c *connection) resendRequests(requests []wire.Request, needsResend func(error) bool) (responses [][]byte, err error) {
 	responses = make([][]byte, len(requests))
-	for attempt, backoff := 0, initialBackoff; attempt < attemptCount; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
+	for attempt, backoff := 0, initialBackoff; attempt < maximumAttempts; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
 		var indexes []int
 		var unanswered []wire.Request
 		for index, response := range responses {
@@ -84,7 +86,7 @@ func (c *connection) resendRequests(requests []wire.Request, attemptCount int) (
 		for index, response := range received {
 			responses[indexes[index]] = response
 		}
-		if !errors.Is(err, wire.ErrConnectionLost) {
+		if !needsResend(err) {
 			break
 		}
 		c.Sleep(backoff)

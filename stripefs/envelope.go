@@ -140,6 +140,8 @@ type responseEnvelope struct {
 	Holders []callAttempt
 	// Writers are the clients whose unfinished writes overlap an announced or completed write, the file of a truncate, or a renamed entry.
 	Writers []string
+	// WriterServers is empty unless a write has raised the size. Writers then covers the whole file, and these are their storage servers.
+	WriterServers []int
 	// Boots is what a metadata server knows of the storage servers, in the reply to a handshake and at the start of a truncate.
 	Boots *bootVerifiers
 	// Unacknowledged must reach the server's backup before the client may use the response.

@@ -84,6 +84,8 @@ type faultyCluster struct {
 	stops    [stripefs.ServerCount]func() error
 	// interceptMessage runs before each request to server and before each response. It reports whether the message is lost.
 	interceptMessage func(server int) bool
+	// lossError is the error of a lost message.
+	lossError error
 	// getDiskError returns the result of the next change or sync.
 	getDiskError func() error
 }
@@ -95,7 +97,7 @@ func startFaultyCluster(t *testing.T, model string) *faultyCluster {
 }
 
 func startInactiveCluster(t *testing.T, model string) *faultyCluster {
-	c := &faultyCluster{t: t, model: model}
+	c := &faultyCluster{t: t, model: model, lossError: wire.ErrConnectionLost}
 	c.disableFaults()
 	for server := range c.disks {
 		c.disks[server] = new(journaledDisk)
@@ -188,7 +190,7 @@ func (c *faultyCluster) Exchange(requests []wire.Request) (responses [][]byte, e
 			responses[index] = testutil.RequireValue(c.handlers[request.Server](request.Message))(c.t)
 		}
 		if responses[index] == nil || c.interceptMessage(request.Server) {
-			responses[index], err = nil, wire.ErrConnectionLost
+			responses[index], err = nil, c.lossError
 		}
 	}
 	return responses, err

@@ -1,7 +1,10 @@
 package stripefs_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/wire"
@@ -119,4 +122,99 @@ func TestFourthSendOfKilledClientDestroysNoLaterFile(t *testing.T) {
 			t.Errorf("kill %d: the tree is %q, expected %q", exchangeCount, actual, expected)
 		}
 	}
+}
+
+// The file has 50 bytes. Each later call changes the size, or covers the start of a killed append.
+func TestLateWriteHasNoEffectAfterOtherWrite(t *testing.T) {
+	t.Parallel()
+	for name, calls := range map[string][2]clientCall{
+		"append after a shorter append":          {newWriteCall("/file", 50, 25), newSyncedWriteCall("/file", 50, 7)},
+		"append after an overwrite of its start": {newWriteCall("/file", 40, 25), newSyncedWriteCall("/file", 30, 20)},
+		"sparse write after an append":           {newWriteCall("/file", threeUnits, 25), newSyncedWriteCall("/file", 50, 7)},
+		"striped append after a short append":    {newWriteCall("/file", 50, threeUnits), newSyncedWriteCall("/file", 50, 7)},
+		"overwrite after an append":              {newWriteCall("/file", 3, 6), newSyncedWriteCall("/file", 50, 7)},
+		"overwrite after a write to other units": {newWriteCall("/file", 3, 6), newSyncedWriteCall("/file", threeUnits-5, 5)},
+	} {
+		for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			later := stripefs.NewClient(cluster)
+			runCalls(t, later, newCreateCall("/file"), newSyncedWriteCall("/file", 0, 50))
+			delayed := cluster.runUntilKill(calls[0], exchangeCount)
+			isKilled = delayed != nil
+			runCalls(t, later, calls[1])
+			expected := describeTree(t, later, "/")
+			testutil.RequireValue(cluster.Exchange(delayed))(t)
+			if actual := describeTree(t, later, "/"); actual != expected {
+				t.Errorf("%s, kill %d: the tree is %q, expected %q", name, exchangeCount, actual, expected)
+			}
+		}
+	}
+}
+
+// The other client appends one byte before each of the first 12 exchanges of a write, which ends at offset 200.
+func TestWriteOfLiveClientTakesEffectDespiteAppends(t *testing.T) {
+	t.Parallel()
+	for _, initialSize := range []int{0, 200} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		other, expected, appendCount := stripefs.NewClient(cluster), make([]byte, 212), 0
+		runCalls(t, other, newCreateCall("/file"), newTruncateCall("/file", int64(initialSize)))
+		file, data := testutil.RequireValue(other.LookupPath("/file"))(t), bytes.Repeat([]byte{'w'}, 100)
+		copy(expected[100:], data)
+		requireNoError(t, cluster.newInterceptedClient(func([]wire.Request) error {
+			if appendCount == 12 {
+				return nil
+			}
+			offset := initialSize + appendCount
+			expected[offset], appendCount = 'a', appendCount+1
+			return other.Write(file, []byte{'a'}, int64(offset))
+		}).Write(file, data, 100))
+		expected = expected[:max(200, initialSize+appendCount)]
+		if actual, err := other.ReadAll(file, 0, -1); !bytes.Equal(actual, expected) {
+			t.Errorf("initialSize=%d: the read returned %q and %v, expected %q", initialSize, actual, err, expected)
+		}
+	}
+}
+
+// The storage servers keep running, and the first 50 messages to them in each call are lost.
+func TestConflictReachesServerDespiteConnectionResets(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]clientCall{
+		"rename": newRenameCall("/a/file", "/a/final"), "rename of the parent": newRenameCall("/a", "/final"),
+		"append to another unit": newWriteCall("/a/file", threeUnits-5, 5),
+	} {
+		for exchangeCount, isKilled := 0, true; isKilled; exchangeCount++ {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			later, lostCounts := stripefs.NewClient(cluster), map[int]int{}
+			runCalls(t, later, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/file"), newSyncedWriteCall("/a/file", 0, 50))
+			delayed := cluster.runUntilKill(newWriteCall("/a/file", 3, 6), exchangeCount)
+			isKilled = delayed != nil
+			cluster.interceptMessage = func(server int) bool {
+				lostCounts[server]++
+				return server >= stripefs.MetadataServerCount && lostCounts[server] <= 50
+			}
+			runCalls(t, later, call)
+			cluster.disableFaults()
+			expected := describeTree(t, later, "/")
+			testutil.RequireValue(cluster.Exchange(delayed))(t)
+			if actual := describeTree(t, later, "/"); actual != expected {
+				t.Errorf("%s, kill %d: the tree is %q, expected %q", name, exchangeCount, actual, expected)
+			}
+		}
+	}
+}
+
+func TestReadSparseReportsLostWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, stripefs.DefaultModel)
+	client := stripefs.NewClient(cluster)
+	runCalls(t, client, newCreateCall("/file"), newSyncedWriteCall("/file", 0, 50), newWriteCall("/file", 50, 50))
+	file := testutil.RequireValue(client.LookupPath("/file"))(t)
+	cluster.restartStorageServers()
+	for _, length := range []int{100, threeUnits} {
+		if err := client.ReadSparse(file, make([]byte, length), 0); !errors.Is(err, syscall.EIO) {
+			t.Errorf("the read of %d bytes returned %v, expected EIO", length, err)
+		}
+	}
+	requireNoError(t, client.ReadSparse(file, make([]byte, 50), 0))
+	requireNoError(t, client.ReadSparse(file, make([]byte, 50), 100))
 }

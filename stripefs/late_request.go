@@ -3,6 +3,7 @@ package stripefs
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -95,33 +96,49 @@ func (c *Client) sendRenameConflicts() error {
 	return network.sendConflicts(envelopes[MetadataServerCount:])
 }
 
-// sendWriteConflicts follows each step. If envelope has ended a write, it sends those of writers that have announced theirs
-// later to the storage servers of the write, because its data has named only the earlier ones.
-func (n *clientNetwork) sendWriteConflicts(envelope *requestEnvelope, writers []string) error {
+// sendWriteConflicts follows each step. If envelope has ended a write, it sends those of reply.Writers that have announced theirs
+// later to the storage servers of the write, because its data has named only the earlier ones. If the write has raised the size,
+// it sends all of them to reply.WriterServers.
+func (n *clientNetwork) sendWriteConflicts(envelope *requestEnvelope, reply *responseEnvelope) error {
 	if envelope.Write == nil {
 		return nil
 	}
-	writers = slices.DeleteFunc(slices.Clone(writers), func(clientID string) bool { return slices.Contains(n.writers, clientID) })
-	var envelopes []requestEnvelope
-	for _, access := range envelope.Accesses {
-		if access.Kind == writeAccess && len(writers) > 0 {
-			envelopes = append(envelopes, requestEnvelope{server: access.Server, Command: noteWritersCommand, Writers: writers})
+	writers, servers := reply.Writers, reply.WriterServers
+	if len(servers) == 0 {
+		writers = slices.DeleteFunc(slices.Clone(writers), func(clientID string) bool { return slices.Contains(n.writers, clientID) })
+		for _, access := range envelope.Accesses {
+			if access.Kind == writeAccess && len(writers) > 0 {
+				servers = append(servers, access.Server)
+			}
 		}
+	}
+	var envelopes []requestEnvelope
+	for _, server := range servers {
+		envelopes = append(envelopes, requestEnvelope{server: server, Command: noteWritersCommand, Writers: writers})
 	}
 	return n.sendConflicts(envelopes)
 }
 
+// sendConflicts resends each of envelopes until its server answers or refuses the connection. Only the latter shows that
+// the process has ended, and with it the connections that could deliver a late request.
 func (c *connection) sendConflicts(envelopes []requestEnvelope) error {
 	if len(envelopes) == 0 {
 		return nil
 	}
-	// The first attempt may use a connection from before a restart.
-	const attemptCount = 2
-	_, err := c.resendRequests(c.encodeRequests(envelopes), attemptCount)
-	if errors.Is(err, wire.ErrConnectionLost) {
-		return nil
+	responses, err := c.resendRequests(c.encodeRequests(envelopes), func(error) bool { return false })
+	if !isConnectionLost(err) {
+		return err
 	}
-	return err
+	mayBeRunning := func(err error) bool { return isConnectionLost(err) && !errors.Is(err, wire.ErrConnectionRefused) }
+	for index, response := range responses { // An exchange has one error for all its servers.
+		if len(response) > 0 {
+			continue
+		}
+		if _, err := c.resendRequests(c.encodeRequests(envelopes[index:][:1]), mayBeRunning); err != nil && !errors.Is(err, wire.ErrConnectionRefused) {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteRemoteConflicts precedes the update of the backup with batch. The inode of an entry, or an ancestor of its directory,
@@ -168,7 +185,12 @@ func (s *restartableServer) isLate(envelope *requestEnvelope, in *request) bool 
 	case opBeginTruncate:
 		return !in.HoldsLocks && s.hasConflict(envelope, getInodePath(in.ID), getFileRenameKey(in.ID), directoryRenameKey)
 	case opExtendSize:
-		return s.hasConflict(envelope, getFileRenameKey(in.ID), directoryRenameKey)
+		keys := []string{getFileRenameKey(in.ID), directoryRenameKey}
+		// Without an image the size counts as 0. A request that cannot raise the size changes nothing that another write has stored.
+		if size, _ := strconv.ParseInt(s.images.groups[noGroup][getInodePath(in.ID)].Attributes[sizeAttribute], 10, 64); in.Offset > size {
+			keys = append(keys, getInodePath(in.ID))
+		}
+		return s.hasConflict(envelope, keys...)
 	default:
 		return false
 	}
@@ -213,6 +235,27 @@ func (s *restartableServer) listWriters(file ID, start, end int64, ownID string)
 	}
 	slices.Sort(clientIDs)
 	return slices.Compact(clientIDs)
+}
+
+// listWriterServers returns the storage servers of the unfinished writes to file, except those of ownID.
+func (s *restartableServer) listWriterServers(file Entry, ownID string) (servers []int) {
+	var isListed [ServerCount]bool
+	for key := range s.leases.groups[file.ID] {
+		for stripe := 0; stripe < file.Layout.StripeCount && key.ClientID != ownID; stripe++ {
+			server := file.ID.getStripeServer(stripe)
+			if !isListed[server] && file.Layout.getChunkOffset(stripe, key.Start) < file.Layout.getChunkOffset(stripe, key.End) {
+				isListed[server], servers = true, append(servers, server)
+			}
+		}
+	}
+	slices.Sort(servers)
+	return servers
+}
+
+// hasRaisedSize takes an opExtendSize and its reply.
+func hasRaisedSize(in *request, reply *responseEnvelope) bool {
+	out := decodeMessage[response](reply.message)
+	return reply.Status == executedStatus && out.Errno == 0 && out.Generation <= in.Generation && out.Size < in.Offset
 }
 
 // listEntryWriters returns the clients with an unfinished write to a file entry, or to any file if entry is a directory.

@@ -262,6 +262,7 @@ func TestRenameWaitsForNoStorageServerThatIsDown(t *testing.T) {
 		writeCount = 2 // The announcement and its backup.
 		requireError(t, writer.Write(file, []byte("dead"), 0), errKilled.Error())
 		lostCount := 0
+		cluster.lossError = wire.ErrConnectionRefused
 		cluster.interceptMessage = func(server int) bool {
 			if server == stripefs.MetadataServerCount {
 				lostCount++

@@ -51,7 +51,9 @@ func (s *restartableServer) executeOnce(envelope *requestEnvelope, reply *respon
 	}
 	if in.Operation == opBeginTruncate {
 		reply.Writers = s.listWriters(in.ID, 0, MaximumFileSize, id.ClientID)
-	} else if write := envelope.Write; in.Operation == opExtendSize && write != nil {
+	} else if write := envelope.Write; in.Operation == opExtendSize && write != nil && hasRaisedSize(in, reply) {
+		reply.Writers, reply.WriterServers = s.listWriters(in.ID, 0, MaximumFileSize, id.ClientID), s.listWriterServers(write.File, id.ClientID)
+	} else if in.Operation == opExtendSize && write != nil {
 		reply.Writers = s.listWriters(in.ID, write.Key.Start, write.Key.End, id.ClientID)
 	} else if isRename(in) && reply.Status == executedStatus {
 		reply.Writers = s.listEntryWriters(getRenamedEntry(in, decodeMessage[response](reply.message)))

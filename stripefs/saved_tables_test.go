@@ -69,6 +69,7 @@ func TestRecoveryRefusesEarlierClients(t *testing.T) {
 		}
 		cluster.recoverDisks()
 		for index, call := range []clientCall{
+			func(c *stripefs.Client) error { _, err := c.HasStripeDataFrom(file, 0, 0); return err },
 			func(c *stripefs.Client) error { return c.ReadSparse(file, make([]byte, 1), 0) },
 			func(c *stripefs.Client) error { return c.Sync(file) },
 			func(c *stripefs.Client) error { return c.Truncate(file, 0) },

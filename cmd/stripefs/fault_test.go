@@ -273,9 +273,14 @@ func TestLargeReadIsDividedToBoundItsMemory(t *testing.T) {
 	t.Parallel()
 	client, network := startCluster(t, t.TempDir()).connectClient()
 	file, exchangeCount := createFile(t, client, "/file", nil), 0
-	network.intercept = func([]wire.Request) error { exchangeCount++; return nil }
+	network.intercept = func(requests []wire.Request) error {
+		if requests[0].Server >= stripefs.MetadataServerCount {
+			exchangeCount++
+		}
+		return nil
+	}
 	if requireNoError(t, client.ReadSparse(file, make([]byte, largeWriteSize), 0)); exchangeCount != 2 {
-		t.Errorf("the read took %d exchanges, expected 2", exchangeCount)
+		t.Errorf("the read took %d exchanges with storage servers, expected 2", exchangeCount)
 	}
 }
 

@@ -103,9 +103,12 @@ func applyRankRequest(rank Rank, message []byte, parts *[][]byte) ([]byte, error
 	default:
 		err = fmt.Errorf("unknown rank method %d", request.Method)
 	}
-	if index := slices.IndexFunc(remote.FaultErrors, func(known error) bool { return errors.Is(err, known) }); index >= 0 {
-		return wire.Encode(remote.FaultResponse{Values: values, ErrorIndex: index})
-	} else if err != nil {
+	for index, known := range slices.Backward(remote.FaultErrors) {
+		if errors.Is(err, known) {
+			return wire.Encode(remote.FaultResponse{Values: values, ErrorIndex: index})
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	return wire.Encode(values)

@@ -68,8 +68,8 @@ var (
 	ErrRankEnded = fmt.Errorf("another rank has ended: %w", syscall.ECONNABORTED)
 )
 
-// FaultErrors are the errors that a program receives. Any other one ends it.
-var FaultErrors = []error{wire.ErrConnectionLost, ErrRankEnded, ErrKilled}
+// FaultErrors are the errors that a program receives. Any other one ends it. The last one that matches applies.
+var FaultErrors = []error{wire.ErrConnectionLost, ErrRankEnded, ErrKilled, wire.ErrConnectionRefused}
 
 // FaultResponse replaces the values of a response. ErrorIndex indexes FaultErrors.
 type FaultResponse struct {
