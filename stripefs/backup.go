@@ -75,21 +75,34 @@ type changeBatch struct {
 type rowStore struct {
 	last   stamp
 	values map[string][]byte
+	// encodedSize is an upper bound of the bytes that the rows of a snapshot take in tablesPath.
+	encodedSize int64
 }
 
 func newRowStore(snapshot changeBatch) *rowStore {
-	store := &rowStore{snapshot.Last, map[string][]byte{}}
+	store := &rowStore{last: snapshot.Last, values: map[string][]byte{}}
 	for _, current := range snapshot.Rows {
-		store.values[string(current.Key)] = current.Value
+		store.storeRow(current)
 	}
 	return store
 }
 
 func (s *rowStore) applyChange(change row) {
-	if s.last.Index++; len(change.Value) == 0 {
-		delete(s.values, string(change.Key))
+	s.last.Index++
+	s.storeRow(change)
+}
+
+func (s *rowStore) storeRow(change row) {
+	const maximumHeaderSize = 11 // CBOR has one for the array and one for each byte string.
+	key := string(change.Key)
+	if previous, exists := s.values[key]; exists {
+		s.encodedSize -= int64(maximumHeaderSize + len(key) + len(previous))
+	}
+	if len(change.Value) == 0 {
+		delete(s.values, key)
 	} else {
-		s.values[string(change.Key)] = change.Value
+		s.values[key] = change.Value
+		s.encodedSize += int64(maximumHeaderSize + len(key) + len(change.Value))
 	}
 }
 

@@ -88,6 +88,9 @@ func StartProcess(
 	if err = cmp.Or(err, checkCopyConsistency(server, local)); err != nil {
 		return nil, nil, err
 	}
+	if server < MetadataServerCount {
+		discardInvalidTables(local)
+	}
 	err = RunWithReserves(func() (err error) {
 		m, err = startMember(server, local, host, model, newClusterID)
 		return err

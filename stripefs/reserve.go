@@ -12,7 +12,7 @@ import (
 
 const (
 	reservePath = "/reserve"
-	// metadataReserveSize holds a redo log of maximumImageCount images with the longest names.
+	// metadataReserveSize holds a redo log of maximumImageCount images with the longest names. Larger tables raise it.
 	metadataReserveSize = 6 << 20
 	storageReserveSize  = 1 << 20
 	minimumReserveSize  = 16 << 10
@@ -26,10 +26,28 @@ func (s *restartableServer) allocateReserve() {
 	}
 	size := int64(storageReserveSize)
 	if s.isMetadataServer() {
-		size = metadataReserveSize
+		size = max(metadataReserveSize, s.getCleanStopSize()*5/4)
 	}
+	s.reserveSize = size
 	for size >= minimumReserveSize && errors.Is(allocator.Allocate(reservePath, size), syscall.ENOSPC) {
 		size /= 2
+	}
+}
+
+// getCleanStopSize returns the space that a metadata server needs to save its tables.
+func (s *restartableServer) getCleanStopSize() int64 {
+	const otherChangesSize = 1 << 20
+	size := s.log.encodedSize + otherChangesSize
+	if s.backup != nil {
+		size += s.backup.encodedSize
+	}
+	return size
+}
+
+// growReserve follows each request, which may have added rows to the tables.
+func (s *restartableServer) growReserve() {
+	if s.isActive && s.isMetadataServer() && s.getCleanStopSize() > s.reserveSize {
+		s.allocateReserve()
 	}
 }
 

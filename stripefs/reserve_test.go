@@ -2,6 +2,8 @@ package stripefs_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -110,5 +112,69 @@ func TestMetadataRestartNeedsNoSpaceOnServersWithoutReserve(t *testing.T) {
 		requireNoError(t, client.Sync(file))
 		runCalls(t, client, newPathCall((*stripefs.Client).Unlink, "/file"), (*stripefs.Client).SyncAll)
 		requireDurableTree(t, cluster, "", "full disks")
+	}
+}
+
+// reservingDisk has space for /tables only within the largest allocation, and only after the unlink of the reserve.
+type reservingDisk struct {
+	disk.Disk
+	reserveSize, freeSize int64
+}
+
+func (d *reservingDisk) Allocate(_ string, size int64) error {
+	d.reserveSize = max(d.reserveSize, size)
+	return nil
+}
+
+func (d *reservingDisk) Unlink(path string) error {
+	if path == "/reserve" {
+		d.freeSize = d.reserveSize
+	}
+	return d.Disk.Unlink(path)
+}
+
+func (d *reservingDisk) WriteAt(path string, data []byte, offset int64) error {
+	if path == "/tables" && int64(len(data)) > d.freeSize {
+		return syscall.ENOSPC
+	}
+	return d.Disk.WriteAt(path, data, offset)
+}
+
+func startReservingCluster(t *testing.T) (cluster *faultyCluster, disks []*reservingDisk) {
+	cluster = startInactiveCluster(t, stripefs.DefaultModel)
+	for server := range stripefs.MetadataServerCount {
+		local := &reservingDisk{Disk: cluster.disks[server]}
+		handler, stop, err := stripefs.StartProcess(server, local, &cluster.LocalCluster, cluster.model, "CLUSTER")
+		requireNoError(t, err)
+		cluster.handlers[server], cluster.stops[server], disks = handler, stop, append(disks, local)
+	}
+	return cluster, disks
+}
+
+// Each fence adds a row with its name to the tables.
+func TestReserveHoldsLargeTables(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startReservingCluster(t)
+	client := stripefs.NewClient(cluster)
+	for index := range 8 {
+		client.SetFence(fmt.Sprint(index, strings.Repeat("x", 1<<20)))
+		runCalls(t, client, newCreateCall(fmt.Sprint("/", index)))
+	}
+	cluster.restartCleanly(0, 1)
+	runCalls(t, client, newCreateCall("/file"))
+}
+
+func TestPartialTablesAreRemoved(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startReservingCluster(t)
+	runCalls(t, stripefs.NewClient(cluster), newCreateCall("/file"))
+	disks[0].reserveSize = 0
+	requireError(t, cluster.stops[0](), "no space")
+	requireNoError(t, cluster.disks[1].Create("/tables")) // A kill has interrupted the stop of this server.
+	cluster.restartServer(1, false)
+	for server := range disks {
+		if kind := testutil.RequireValue(cluster.disks[server].GetKind("/tables"))(t); kind != disk.Absent {
+			t.Errorf("server %d: /tables has kind %v, expected none", server, kind)
+		}
 	}
 }

@@ -43,13 +43,25 @@ func (s *restartableServer) saveTables() error {
 	saved := savedTables{s.incarnation, s.log.takeSnapshot(), s.backup.takeSnapshot(), s.log.unacknowledged}
 	record := s.record
 	record.TablesVersion = tablesVersion
-	return runSteps(
+	err := runSteps(
 		func() error { return ignoreNotFound(s.disk.Unlink(tablesPath)) },
 		func() error { return s.disk.Create(tablesPath) },
 		func() error { return s.disk.WriteAt(tablesPath, encodeValue(&saved), 0) },
 		s.disk.Syncfs,
 		func() error { return s.storeRecord(record) },
 	)
+	if err != nil {
+		_ = discardSavedTables(s.disk) // It frees the space for the reserve. Otherwise discardInvalidTables does.
+	}
+	return err
+}
+
+// discardInvalidTables precedes a start, which may need the space of what an interrupted saveTables has written.
+func discardInvalidTables(local disk.Disk) {
+	var record bootRecord
+	if exists, err := readJSONAttribute(local, bootAttribute, &record); exists && err == nil && record.TablesVersion == 0 {
+		_ = discardSavedTables(local) // No server reads the file.
+	}
 }
 
 // readSavedTables sets s.saved, unless the last stop has saved nothing or Recover has removed it.

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/checkpoint"
 	"lakemoor.example/crashcut/sdk/record"
+	"lakemoor.example/crashcut/sdk/wire"
 	"lakemoor.example/crashcut/stripefs"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -25,7 +28,7 @@ func (c *processCluster) findLocalPath(pattern string) string {
 	return paths[0]
 }
 
-// runConnectedRanks calls run on two ranks after both have connected, because a rank that dials a dead server ends the job.
+// runConnectedRanks calls run on two ranks after both have started.
 // Unlike the barrier of a session, the gather passes no boot verifiers between the ranks.
 func (c *processCluster) runConnectedRanks(run func(record.Rank) error) error {
 	return record.RunUntraced(c.t.Context(), clusterKey, c.addresses[:], record.Job{RankCount: 2, Run: func(rank record.Rank) error {
@@ -163,4 +166,60 @@ func TestRankOfEarlierJobIsRefusedAfterRecovery(t *testing.T) {
 	if !errors.Is(err, syscall.ESHUTDOWN) {
 		t.Errorf("the first call of rank 1 returned %v, expected ESHUTDOWN", err)
 	}
+}
+
+// sleepingRank calls beforeSleep before each backoff of its client.
+type sleepingRank struct {
+	record.Rank
+	beforeSleep func()
+}
+
+func (r sleepingRank) Sleep(duration time.Duration) {
+	r.beforeSleep()
+	r.Rank.Sleep(duration)
+}
+
+// The server is down from the end of the setup until a rank has failed to reach it.
+func TestRanksConnectAfterRestartOfServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	startServer := sync.OnceValue(func() error { return cluster.startServer(storage3) })
+	job := record.Job{RankCount: 4, Setup: func(record.Rank) error { return cluster.stopServer(storage3) }, Run: func(rank record.Rank) error {
+		session := stripefs.NewSession(sleepingRank{rank, func() { _ = startServer() }})
+		return checkpoint.Save(session, oldData, checkpoint.Options{Directory: "/checkpoints", Layout: checkpoint.SharedFile, Keep: 1})
+	}}
+	requireNoError(t, errors.Join(record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], job), startServer()))
+}
+
+func TestJobWithoutRunningServerFailsBeforeItsSetup(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	failJob := func(record.Rank) error { return errors.New("the job has started") }
+	for _, stop := range []func(){func() { cluster.killServer(storage3) }, cluster.killServers} {
+		stop()
+		err := record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 1, Setup: failJob, Run: failJob})
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("the job returned %v, expected ECONNREFUSED", err)
+		}
+	}
+}
+
+// The rename has to tell each storage server of the killed client's write.
+func TestRenameWaitsForNoStoppedServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	writer, network := cluster.connectClient()
+	client, _ := cluster.connectClient()
+	file, errKilled := createFile(t, writer, "/file", nil), errors.New("the client has been killed")
+	network.intercept = func(requests []wire.Request) error {
+		if requests[0].Server >= stripefs.MetadataServerCount {
+			return errKilled
+		}
+		return nil
+	}
+	if err := writer.Write(file, oldData, 0); !errors.Is(err, errKilled) {
+		t.Fatalf("the write returned %v, expected %v", err, errKilled)
+	}
+	cluster.killServer(storage3)
+	testutil.RequireValue(client.Rename("/file", "/final"))(t)
 }

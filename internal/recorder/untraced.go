@@ -1,11 +1,14 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +22,9 @@ func RunUntraced(ctx context.Context, key *wire.Key, addresses []string, job Job
 	if err := job.validateFields(); err != nil {
 		return err
 	}
+	if err := checkServers(ctx, key, addresses); err != nil {
+		return err
+	}
 	if job.Setup != nil {
 		if err := runUntracedRanks(ctx, key, addresses, 1, job.Setup); err != nil {
 			return err
@@ -27,16 +33,43 @@ func RunUntraced(ctx context.Context, key *wire.Key, addresses []string, job Job
 	return runUntracedRanks(ctx, key, addresses, job.RankCount, job.Run)
 }
 
+// restartTimeout is how long checkServers waits for a server that is down while another one is running.
+const restartTimeout = 5 * time.Second
+
+// checkServers returns an error unless each of addresses has accepted a connection with key. From then on a server
+// that does not answer is down, and not a wrong address, so the ranks wait for it.
+func checkServers(ctx context.Context, key *wire.Key, addresses []string) error {
+	for pending, deadline := addresses, time.Now().Add(restartTimeout); ; time.Sleep(restartTimeout / 100) {
+		var failed []string
+		var firstErr error
+		for _, address := range pending {
+			network, err := key.Dial(ctx, []string{address})
+			if err == nil {
+				_ = network.Close() // It has sent no request.
+				continue
+			}
+			isClosed := func(cause error) bool { return errors.Is(err, cause) }
+			if !slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF}, isClosed) {
+				return err
+			}
+			failed, firstErr = append(failed, address), cmp.Or(firstErr, err)
+		}
+		if pending = failed; len(pending) == 0 || len(pending) == len(addresses) || time.Now().After(deadline) {
+			return firstErr
+		}
+	}
+}
+
 func runUntracedRanks(ctx context.Context, key *wire.Key, addresses []string, rankCount int, run func(Rank) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	peers := &peerGroup{rankCount: rankCount, cancelled: ctx.Done()}
 	for index := range rankCount {
 		group.Go(func() error {
-			network, err := key.Dial(ctx, addresses)
-			if err != nil {
+			network := key.DialAvailable(ctx, addresses)
+			defer network.Close()
+			if err := context.Cause(ctx); err != nil {
 				return err
 			}
-			defer network.Close()
 			if err := run(&untracedRank{Network: network, index: index, peers: peers}); err != nil {
 				return fmt.Errorf("%w (rank %d)", err, index)
 			}

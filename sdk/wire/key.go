@@ -94,3 +94,15 @@ func (k *Key) NewListener(listener net.Listener) net.Listener {
 func (k *Key) Dial(ctx context.Context, addresses []string) (*TCPNetwork, error) {
 	return dialServers(ctx, addresses, (&tls.Dialer{Config: k.config}).DialContext)
 }
+
+// DialAvailable is Dial for addresses that are known to be right. A failed connection counts as lost, so the next request to its server reconnects.
+func (k *Key) DialAvailable(ctx context.Context, addresses []string) *TCPNetwork {
+	dial := (&tls.Dialer{Config: k.config}).DialContext
+	network := &TCPNetwork{ctx: ctx, dial: dial, addresses: addresses, connections: make([]*Connection, len(addresses))}
+	for server, address := range addresses {
+		if stream, err := dial(ctx, "tcp", address); err == nil {
+			network.connections[server] = NewConnection(stream)
+		}
+	}
+	return network
+}
