@@ -20,11 +20,14 @@ type journaledDisk struct {
 	cluster     *faultyCluster
 	changes     []diskChange
 	syncedCount int
-	// hasNewCounts is whether the last change has set only the sync counts, which the next Fsync persists alone.
+	// hasNewCounts is whether the last changes only store sync counts and their revision. Fsync persists those alone.
 	hasNewCounts bool
+	// countStart is the index of the first of those changes that is not yet synced, and countEnd follows the last one of any count.
+	countStart, countEnd int
 }
 
 func (d *journaledDisk) applyChange(change diskChange) error {
+	d.hasNewCounts = false
 	err := d.cluster.getDiskError()
 	if err == nil {
 		err = change(d.Disk)
@@ -36,7 +39,7 @@ func (d *journaledDisk) applyChange(change diskChange) error {
 }
 
 func (d *journaledDisk) Create(path string) error {
-	return d.applyChange(func(inner disk.Disk) error { return inner.Create(path) })
+	return d.applyCountChange(isRevisionPath(path), func(inner disk.Disk) error { return inner.Create(path) })
 }
 
 func (d *journaledDisk) Mkdir(path string) error {
@@ -44,7 +47,7 @@ func (d *journaledDisk) Mkdir(path string) error {
 }
 
 func (d *journaledDisk) Unlink(path string) error {
-	return d.applyChange(func(inner disk.Disk) error { return inner.Unlink(path) })
+	return d.applyCountChange(isRevisionPath(path), func(inner disk.Disk) error { return inner.Unlink(path) })
 }
 
 func (d *journaledDisk) Rmdir(path string) error {
@@ -52,7 +55,7 @@ func (d *journaledDisk) Rmdir(path string) error {
 }
 
 func (d *journaledDisk) Rename(path, newPath string) error {
-	return d.applyChange(func(inner disk.Disk) error { return inner.Rename(path, newPath) })
+	return d.applyCountChange(isRevisionPath(path), func(inner disk.Disk) error { return inner.Rename(path, newPath) })
 }
 
 func (d *journaledDisk) WriteAt(path string, data []byte, offset int64) error {
@@ -119,7 +122,7 @@ func (c *faultyCluster) restartServer(server int, losesPower bool) {
 	for _, change := range previous.changes {
 		requireNoError(c.t, change(empty[0]))
 	}
-	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount, false}
+	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount, false, 0, previous.countEnd}
 	handler, stop, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
 	requireNoError(c.t, err)
 	c.handlers[server], c.stops[server] = handler, stop
