@@ -7,7 +7,7 @@ ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 # `make lint` runs go vet.
 TEST = $(GO) test -count=1 -vet=off -timeout 30m
 # go test starts packages in this order, so those that take longest are first.
-PACKAGES = ./test/fault ./test/mutants ./test/schedules ./cmd/crashcut ./internal/input/tracer ./test/differential ./internal/class/check \
+PACKAGES = ./test/fault ./test/mutants ./test/schedules ./cmd/crashcut ./examples/programs ./internal/input/tracer ./test/differential ./internal/class/check \
 	./stripefs ./test/designs ./test/enginefaults ./...
 
 .PHONY: build test test-all test-cases test-missed-bugs test-fault-builds test-upgrade test-staged test-delays race lint demo dist clean
