@@ -179,6 +179,9 @@ func (r *callRepeater) makeCall(call *trace.Call) (err error) {
 // syncTree syncs name and all below it.
 func (c *processCluster) syncTree(name string) {
 	named, client := c.model.findObject(name), c.session.GetClient()
+	if named == nil { // A rename has made the path too long for any call.
+		return
+	}
 	c.limitedRank.resetWait()
 	c.runCall(name, stripefs.StartProcess, func() error {
 		if named.isDirectory() {

@@ -178,10 +178,10 @@ func (c *processCluster) changeFiles(suffix, directory, otherDirectory string) {
 
 // compareTree requires the names and the data of c.model at and below name. A failure names function.
 func (c *processCluster) compareTree(name string, function any) {
-	if c.err != nil {
+	client, expected := c.session.GetClient(), c.model.findObject(name)
+	if c.err != nil || expected == nil { // A rename can make a path too long for any call.
 		return
 	}
-	client, expected := c.session.GetClient(), c.model.findObject(name)
 	children := slices.Sorted(maps.Keys(expected.children))
 	c.limitedRank.resetWait()
 	c.runCall(name, function, func() error {
