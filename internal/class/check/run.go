@@ -90,7 +90,8 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	i.run, r.thread = nil, nil
 	interpreterPool.Put(i)
 	if err == nil {
-		if misuse := describeIgnoredResult(function.Name(), function.Position(), result); misuse != nil && r.isSequential {
+		misuse := describeIgnoredResult(function.Name(), function.Position(), r.program.DescribeVerdict(function, result))
+		if misuse != nil && r.isSequential {
 			r.usage.recordScriptError(misuse)
 		} else if misuse != nil {
 			r.view.Context.Spawn(phaseName, sequentialKey)

@@ -51,7 +51,7 @@ func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, ar
 			if !call.isSequential {
 				symbolic.Spawn(verdict.Path, phaseName, sequentialKey)
 			} else if symbolic.IsFeasible(verdict.Path) {
-				c.usage.recordScriptError(describeIgnoredResult(verdict.Name, verdict.Position, verdict.Sample))
+				c.usage.recordScriptError(describeIgnoredResult(verdict.Name, verdict.Position, verdict.Description))
 				break
 			}
 		}

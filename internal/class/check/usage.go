@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/internal/input/script"
@@ -28,12 +27,9 @@ type usageLog struct {
 	hasMarkedLabel bool
 }
 
-// describeIgnoredResult returns nil unless result, that of check or of a callback, is meant to fail a state.
-func describeIgnoredResult(name string, position syntax.Position, result starlark.Value) error {
-	description := "False"
-	if message, isString := result.(starlark.String); isString && message != "" {
-		description = "a string"
-	} else if verdict, isBoolean := result.(starlark.Bool); !isBoolean || bool(verdict) {
+// describeIgnoredResult returns the error for a result of lazy.Program.DescribeVerdict, or nil if that is empty.
+func describeIgnoredResult(name string, position syntax.Position, description string) error {
+	if description == "" {
 		return nil
 	}
 	return fmt.Errorf("%s: %s returned %s, but results are ignored; call fail(message) to fail a state",

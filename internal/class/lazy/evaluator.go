@@ -1,7 +1,6 @@
 package lazy
 
 import (
-	"slices"
 	"sync"
 
 	"go.starlark.net/resolve"
@@ -66,7 +65,7 @@ type Result struct {
 	HasExceededStepShare bool
 	// UnknownSumCount is the number of stored checksums without a known preimage.
 	UnknownSumCount int
-	// IgnoredVerdicts holds the results that are False or a string that is not empty.
+	// IgnoredVerdicts holds the results that Program.DescribeVerdict describes.
 	IgnoredVerdicts []IgnoredVerdict
 	// UnmarkedQueries holds the calls of io.reached for labels that the workload never marks. HasMarkedQuery reports any other call.
 	UnmarkedQueries []LabelQuery
@@ -85,8 +84,8 @@ type IgnoredVerdict struct {
 	Path     []task.Condition
 	Name     string
 	Position syntax.Position
-	// Sample is False, or any string that is not empty.
-	Sample starlark.Value
+	// Description is the result of Program.DescribeVerdict.
+	Description string
 }
 
 // Failure is an error at Position. Message is that of one state on Path, and File the latest file that was read.
@@ -278,32 +277,6 @@ func (e *evaluator) callEntryFunction() value {
 		arguments = append(arguments, e.importValue(argument, nil))
 	}
 	return e.recordVerdict(e.call.Function, e.callValue(e.call.Function, arguments, nil))
-}
-
-// recordVerdict adds to Result.IgnoredVerdicts the result of function, which is check or a callback, and returns that result.
-func (e *evaluator) recordVerdict(function, result value) value {
-	for _, current := range listCases(result) {
-		sample := e.getSample(current.value)
-		if _, isString := sample.(starlark.String); isString && isStock(current.value) && !bool(current.value.Truth()) {
-			continue
-		} else if isString {
-			sample = starlark.String("message")
-		} else if verdict, isBoolean := sample.(starlark.Bool); !isBoolean || bool(verdict) {
-			continue
-		}
-		if e.simplifyCondition(current.condition) == never {
-			continue
-		}
-		verdict := IgnoredVerdict{Path: append(slices.Clone(e.path.conditions), current.condition), Sample: sample}
-		switch function := function.(type) {
-		case *starlark.Function:
-			verdict.Name, verdict.Position = function.Name(), function.Position()
-		case *closure:
-			verdict.Name, verdict.Position = function.definition.Name, function.definition.Pos
-		}
-		e.result.IgnoredVerdicts = append(e.result.IgnoredVerdicts, verdict)
-	}
-	return result
 }
 
 func (e *evaluator) getWork() int64 { return e.work + e.GetSolverWork() }

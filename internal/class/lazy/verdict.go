@@ -1,0 +1,134 @@
+package lazy
+
+import (
+	"slices"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+)
+
+// The results of check and of its callbacks are ignored. One that may be meant to fail a state is a verdict, and an error of the script.
+
+// resultDepthLimit is the nesting from which a list or tuple in a result is a verdict, whatever its elements.
+const resultDepthLimit = 4
+
+// verdictDescriptions has the types whose values can be verdicts.
+var verdictDescriptions = map[string]string{
+	"bool": "False", "string": "a string", "int": "an integer other than 0", "list": "a list that is not empty",
+	"tuple": "a tuple that is not empty", "dict": "a dict that is not empty", "set": "a set that is not empty",
+}
+
+// DescribeVerdict returns "" unless result, which function has returned in the stock interpreter, is a verdict.
+func (p *Program) DescribeVerdict(function *starlark.Function, result starlark.Value) string {
+	var isVerdict bool
+	switch result.(type) {
+	case starlark.Bool:
+		isVerdict = result == starlark.False
+	case *starlark.List, starlark.Tuple:
+		isVerdict = hasInformativeElement(result, 0)
+	default:
+		isVerdict = bool(result.Truth())
+	}
+	if !isVerdict || returnsFileData(p.definitions[function.Position().String()]) {
+		return ""
+	}
+	return verdictDescriptions[result.Type()]
+}
+
+// hasInformativeElement reports whether v is, or holds in lists and tuples, a value other than None and True. A comprehension over
+// calls of io.expect has none.
+func hasInformativeElement(v starlark.Value, depth int) bool {
+	switch v.(type) {
+	case *starlark.List, starlark.Tuple:
+		return depth == resultDepthLimit || slices.ContainsFunc(slices.Collect(starlark.Elements(v.(starlark.Iterable))),
+			func(element starlark.Value) bool { return hasInformativeElement(element, depth+1) })
+	}
+	return v != starlark.None && v != starlark.True
+}
+
+// testInformativeElement is hasInformativeElement for a lazy value.
+func (e *evaluator) testInformativeElement(v value, depth int) condition {
+	var witnesses []condition
+	for _, current := range listCases(v) {
+		witnesses = append(witnesses, e.testWhere(current.condition, func() condition {
+			if isListThunk(current.value) {
+				return e.testInformativeElement(current.value.(*thunk).compute(), depth)
+			}
+			sequence := asSequence(current.value)
+			if sequence == nil || depth == resultDepthLimit {
+				return newCondition(current.value != starlark.None && current.value != starlark.True)
+			}
+			var isInformative []condition
+			for _, entry := range sequence.entries {
+				isInformative = append(isInformative,
+					e.testWhere(entry.condition, func() condition { return e.testInformativeElement(entry.value, depth+1) }))
+			}
+			return e.Or(isInformative...)
+		}))
+	}
+	return e.Or(witnesses...)
+}
+
+// returnsFileData reports whether definition is a lambda, which cannot discard its result, that only reads or decodes a file.
+func returnsFileData(definition *resolve.Function) bool {
+	if definition == nil || definition.Name != "lambda" {
+		return false
+	}
+	statement, isReturn := definition.Body[0].(*syntax.ReturnStmt)
+	if !isReturn {
+		return false
+	}
+	call, isCall := statement.Result.(*syntax.CallExpr)
+	if !isCall {
+		return false
+	}
+	method, isMethod := call.Fn.(*syntax.DotExpr)
+	return isMethod && slices.Contains([]string{"decode", "list_dir", "size"}, method.Name.Name)
+}
+
+// recordVerdict adds to Result.IgnoredVerdicts the result of function, which is check or a callback, and returns that result.
+func (e *evaluator) recordVerdict(function, result value) value {
+	if result == starlark.None {
+		return result
+	}
+	return e.forkOnValue(function, func(function value) value {
+		var definition *resolve.Function
+		switch function := function.(type) {
+		case *starlark.Function:
+			definition = e.importFunction(function).definition
+		case *closure:
+			definition = function.definition
+		}
+		if definition == nil || returnsFileData(definition) {
+			return result
+		}
+		for _, current := range listCases(result) {
+			typeName := e.getSample(current.value).Type()
+			if verdictDescriptions[typeName] == "" || current.value == starlark.True {
+				continue
+			}
+			isVerdict := e.testWhere(current.condition, func() condition { return e.testVerdict(current.value, typeName) })
+			if e.simplifyCondition(isVerdict) != never {
+				e.result.IgnoredVerdicts = append(e.result.IgnoredVerdicts, IgnoredVerdict{
+					Path: append(slices.Clone(e.path.conditions), isVerdict), Name: definition.Name, Position: definition.Pos,
+					Description: verdictDescriptions[typeName],
+				})
+			}
+		}
+		return result
+	})
+}
+
+// testVerdict returns the condition that result, which is no choice and has a type in verdictDescriptions, is a verdict.
+func (e *evaluator) testVerdict(result value, typeName string) condition {
+	switch delayed, isThunk := result.(*thunk); {
+	case typeName == "bool":
+		return e.getTruth(result).Not()
+	case typeName == "list" || typeName == "tuple":
+		return e.testInformativeElement(result, 0)
+	case typeName == "string" && isThunk && delayed.testTruth == nil: // Computing a formatted message may enumerate its operands.
+		return always
+	}
+	return e.getTruth(result)
+}
