@@ -9,6 +9,9 @@ import (
 // copiedBytesPerCost are allocated and copied in about 1 µs.
 const copiedBytesPerCost = 4096
 
+// accumulationFrameLimit is the number of innermost frames that chargeAccumulation visits. All would make a recursion quadratic.
+const accumulationFrameLimit = 32
+
 // findAccumulatingFunctions returns the names of the functions that add something other than a literal to a variable.
 func findAccumulatingFunctions(loaded *script.Script) map[string]bool {
 	names := map[string]bool{}
@@ -60,7 +63,7 @@ func isAccumulation(assignment *syntax.AssignStmt) bool {
 // chargeAccumulation follows a read of length bytes. The interpreter counts a concatenation as one step, but a function that
 // appends each read to a variable copies all earlier ones again.
 func (r *run) chargeAccumulation(length int) {
-	for depth := range r.thread.CallStackDepth() {
+	for depth := range min(r.thread.CallStackDepth(), accumulationFrameLimit) {
 		if r.accumulatingFunctions[r.thread.DebugFrame(depth).Callable().Name()] {
 			r.accumulatedLength += int64(length)
 			r.cost += r.accumulatedLength / copiedBytesPerCost

@@ -3,13 +3,25 @@ package lazy
 // enumerationOverflow is the panic that unwinds an enumeration beyond its budget.
 type enumerationOverflow struct{}
 
+// secondCrashSolverDivisor reduces the solver's work in an enumeration after a second crash. No interpreter can take over those
+// flows, and their conditions hold those of two restarts, so a few cases may take long searches.
+const secondCrashSolverDivisor = 8
+
+// getEnumerationWork returns the work that enumerationLimit bounds.
+func (e *evaluator) getEnumerationWork() int64 {
+	if e.restart != nil && e.restart.hasCrashed {
+		return e.work + e.GetSolverWork()/secondCrashSolverDivisor
+	}
+	return e.getWork()
+}
+
 // limitEnumeration returns the result of body, which jumps to no outer junction, or nil if that takes more than budget.
 func (e *evaluator) limitEnumeration(budget int64, body func() value) (result value) {
 	outerLimit := e.enumerationLimit
-	if outerLimit > 0 && outerLimit <= e.getWork()+budget {
+	if outerLimit > 0 && outerLimit <= e.getEnumerationWork()+budget {
 		return body()
 	}
-	e.enumerationLimit = e.getWork() + budget
+	e.enumerationLimit = e.getEnumerationWork() + budget
 	mark, frame, position, earlier := e.getMark(), e.frame, e.position, e.result
 	defer func() {
 		e.enumerationLimit = outerLimit

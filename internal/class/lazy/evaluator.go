@@ -285,11 +285,10 @@ func (e *evaluator) getWork() int64 { return e.work + e.GetSolverWork() }
 func (e *evaluator) chargeWork(work int) {
 	e.ChargeWork(nanosecondsPerWork * int64(work))
 	e.work += int64(work)
-	spent := e.getWork()
-	if e.enumerationLimit > 0 && spent > e.enumerationLimit {
+	if e.enumerationLimit > 0 && e.getEnumerationWork() > e.enumerationLimit {
 		panic(enumerationOverflow{})
 	}
-	if spent > e.workLimit {
+	if e.getWork() > e.workLimit {
 		e.abandonFlow()
 	}
 }

@@ -178,12 +178,14 @@ func (e *evaluator) locateEntry(entries []guarded, position int64) (locations []
 		rank, getIndex = int(-position-1), func(step int) int { return len(entries) - 1 - step }
 	}
 	counter, isInRange := e.newCounter(), never
-	simplifyPresence, simplifyRange := e.newSimplifier(), e.newSimplifier()
+	simplifyPresence, simplifyRange, simplifySelection := e.newSimplifier(), e.newSimplifier(), e.newSimplifier()
 	for step := 0; step < len(entries) && isInRange != always; step++ {
 		e.chargeWork(2)
 		isPresent := simplifyPresence(entries[getIndex(step)].condition)
 		counter.appendCondition(isPresent, 1)
-		if isSelected := e.And(isPresent, counter.testAtLeast(step, rank), isInRange.Not()); isSelected != never {
+		// A list that merges those of several flows has entries that are never at position. Each would add a case to every derived value.
+		isSelected := e.And(isPresent, counter.testAtLeast(step, rank), isInRange.Not())
+		if isSelected != never && (isSelected == isPresent || simplifySelection(isSelected) != never) {
 			locations = append(locations, location{getIndex(step), isSelected})
 			isInRange = simplifyRange(counter.testAtLeast(step+1, rank+1))
 		}
