@@ -19,3 +19,13 @@
 - **Fix:** `addRun` also accepts every run of a history with at most 2^21 of them, and a run with the sectors of another collision.
 - **Still open:** in a longer history, a masked record with only one earlier version depends on the principal versions.
 - **Cost:** a real chance collision in up to 0.05% more of the small files with three contents of a sector.
+
+## A record without a boundary
+
+- **Failed attempt:** `findRuns` accepted every run that cancels. That finds the swap. But among overwrites of random data, those with a collision rose
+  from 3 to 5 of 200 at 16,384 sectors, and from 9 to 26 of 50 at 65,536, so correct checksummed files would lose their passes.
+- **Why no rule can do both:** take a run that cancels by chance, and let the mask be the CRC of its body XOR its last four bytes. Both versions have that mask, so a
+  writer of masked records produces the same bytes by the same calls. Only further evidence tells the two apart.
+- **Narrowed:** `hasRepeatedMask` accepts a run whose CRC, trailer included, equals that of one of the four nearest runs on either side. The counts above stay at 3 and 9.
+- **Still open:** the only changed record with its mask.
+- **Test:** `TestLongRecordCollidesBesideAnotherWithItsMask`.

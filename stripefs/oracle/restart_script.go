@@ -23,17 +23,17 @@ import (
 // describeRestart returns the script's restart function.
 func (h *history) describeRestart(loaded *workload.Script) check.Restart {
 	function, argumentLists := loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments()
-	interpret := func(view fsview.View) error {
+	interpret := func(view fsview.View, observeResult func(starlark.Value)) error {
 		rank := h.newLocalRank(view.Context)
-		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil))
+		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil, observeResult))
 	}
 	// A restart that names a changing method is not started, because each of its branches could end at that call. That gives no pass.
 	namesChangingMethod := loaded.MayUseName(workload.RestartName, workload.ChangingMethodNames...)
-	interpretReadOnly := func(view fsview.View) error {
+	interpretReadOnly := func(view fsview.View, observeResult func(starlark.Value)) error {
 		if namesChangingMethod {
 			return &task.LimitError{Reason: fsview.NeedsServersReason}
 		}
-		return describeRestartError(workload.RunReadOnlyRestart(function, argumentLists, view))
+		return describeRestartError(workload.RunReadOnlyRestart(function, argumentLists, view, observeResult))
 	}
 	return check.Restart{
 		Function: function, ArgumentLists: argumentLists, InterpretReadOnly: interpretReadOnly,
@@ -110,7 +110,7 @@ func (h *history) buildScriptScenario(
 func (c *restartedCluster) recordScriptRestart(restart check.Restart, placement record.RestartPlacement) (*trace.Trace, error) {
 	var checksums []trace.Checksum
 	t, err := c.recordJob(record.Job{RankCount: 1, RestartPlacement: placement, Run: func(rank record.Rank) error {
-		err := workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums)
+		err := workload.RunRestart(restart.Function, restart.ArgumentLists, stripefs.NewSession(rank), nil, &checksums, nil)
 		return attributeToScript(describeRestartError(err), restart.Function)
 	}})
 	if err == nil {
@@ -155,7 +155,7 @@ func (h *history) buildRestartCheckScenario(loaded *workload.Script, application
 				refusal = cmp.Or(refusal, text)
 			}
 		}
-		restart.Interpret = func(view fsview.View) error {
+		restart.Interpret = func(view fsview.View, _ func(starlark.Value)) error {
 			session := stripefs.NewSession(h.newLocalRank(view.Context))
 			return describeRestartError(workload.RunObservedRestart(restart.Function, restart.ArgumentLists, session, &view, observeRefusal))
 		}

@@ -28,18 +28,19 @@ const nanosecondsPerRestartStep = 33
 
 // RunRestart calls function, the script's restart, with each of argumentLists. It returns a *task.LimitError past the step limit.
 // In a task, view must show the session's disks, and serves the reads by path with fewer branches. Elsewhere it is nil.
-// See script.NewChecksumMethods for checksums.
+// See script.NewChecksumMethods for checksums. observeResult, unless nil, receives the result of each call.
 func RunRestart(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+	observeResult func(starlark.Value),
 ) error {
-	return runRestartWith(nil, function, argumentLists, session, view, checksums)
+	return runRestartWith(nil, function, argumentLists, session, view, checksums, observeResult)
 }
 
 // RunObservedRestart is RunRestart on view, and passes each text that io.attempt returns to observeRefusal.
 func RunObservedRestart(
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, observeRefusal func(string),
 ) error {
-	return runRestartWith(starlark.StringDict{"attempt": newObservedAttempt(observeRefusal)}, function, argumentLists, session, view, nil)
+	return runRestartWith(starlark.StringDict{"attempt": newObservedAttempt(observeRefusal)}, function, argumentLists, session, view, nil, nil)
 }
 
 func newObservedAttempt(observeRefusal func(string)) *starlark.Builtin {
@@ -57,19 +58,21 @@ func newObservedAttempt(observeRefusal func(string)) *starlark.Builtin {
 func runRestartWith(
 	replacements starlark.StringDict,
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+	observeResult func(starlark.Value),
 ) error {
 	live := liveReader{client: session.GetClient()}
 	var reader restartReader = live
 	if view != nil {
 		reader = viewReader{live, *view}
 	}
-	return runRestartOnReader(reader, replacements, function, argumentLists, session, view, checksums)
+	return runRestartOnReader(reader, replacements, function, argumentLists, session, view, checksums, observeResult)
 }
 
 // runRestartOnReader is runRestartWith, and serves the reads by path from reader.
 func runRestartOnReader(
 	reader restartReader, replacements starlark.StringDict,
 	function *starlark.Function, argumentLists []starlark.Tuple, session *stripefs.Session, view *fsview.View, checksums *[]trace.Checksum,
+	observeResult func(starlark.Value),
 ) error {
 	methods := newSessionMethods(nil, session, new(jobState), nil)
 	delete(methods, "barrier")
@@ -104,12 +107,15 @@ func runRestartOnReader(
 		thread.Cancel(reason)
 	}
 	for _, arguments := range argumentLists {
-		_, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
+		result, err := starlark.Call(thread, function, append(starlark.Tuple{io}, arguments...), nil)
 		if limit != nil {
 			return limit
 		}
 		if err != nil {
 			return script.LocateError(err)
+		}
+		if observeResult != nil {
+			observeResult(result)
 		}
 	}
 	return nil

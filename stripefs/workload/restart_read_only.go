@@ -19,7 +19,7 @@ var ChangingMethodNames = []string{"checkpoint", "create", "mkdir", "rename", "r
 
 // RunReadOnlyRestart is RunRestart on view alone. A call of one of ChangingMethodNames ends it with a *task.LimitError for
 // fsview.NeedsServersReason.
-func RunReadOnlyRestart(function *starlark.Function, argumentLists []starlark.Tuple, view fsview.View) error {
+func RunReadOnlyRestart(function *starlark.Function, argumentLists []starlark.Tuple, view fsview.View, observeResult func(starlark.Value)) error {
 	methods := map[string]script.Method[fsview.View]{
 		"open": openInView, "read": readInView, "fsync_dir": syncDirectoryInView,
 		"fsync": adaptViewHandleCall("fsync", false), "close": adaptViewHandleCall("close", true),
@@ -30,7 +30,7 @@ func RunReadOnlyRestart(function *starlark.Function, argumentLists []starlark.Tu
 		}
 	}
 	replacements := script.NewMethods(methods, func(*starlark.Thread) fsview.View { return view })
-	return runRestartWith(replacements, function, argumentLists, stripefs.NewSession(nil), &view, nil)
+	return runRestartWith(replacements, function, argumentLists, stripefs.NewSession(nil), &view, nil, observeResult)
 }
 
 // viewHandle replaces handle. Nothing changes the view, so its path keeps naming its file.

@@ -45,7 +45,7 @@ func RunRestartWithReads(
 	})
 	replacements["attempt"] = newObservedAttempt(observeRefusal)
 	reader := observedReader{liveReader{client: session.GetClient()}, observe}
-	return runRestartOnReader(reader, replacements, function, argumentLists, session, nil, nil)
+	return runRestartOnReader(reader, replacements, function, argumentLists, session, nil, nil, nil)
 }
 
 // observedReader passes the results of liveReader to observe.

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"go.starlark.net/starlark"
@@ -27,9 +29,10 @@ type Restart struct {
 	Function      *starlark.Function
 	ArgumentLists []starlark.Tuple
 	// Interpret makes these calls in the stock interpreter, with the real client. view shows the same disks.
-	Interpret func(view fsview.View) error
+	// It passes the result of each call to observeResult, unless that is nil.
+	Interpret func(view fsview.View, observeResult func(starlark.Value)) error
 	// InterpretReadOnly, unless nil, is Interpret without servers. In place of a change it returns the limit fsview.NeedsServersReason.
-	InterpretReadOnly func(view fsview.View) error
+	InterpretReadOnly func(view fsview.View, observeResult func(starlark.Value)) error
 	// ValidateCreate is that of lazy.RestartOptions.
 	ValidateCreate func(positional starlark.Tuple, keywords []starlark.Tuple) error
 	// SaveCheckpoint, unless nil, is io.checkpoint on simulate. It returns errors.ErrUnsupported if only real servers can decide.
@@ -83,7 +86,14 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 			c.evaluateRestart(context, restart)
 			return nil
 		}
-		err := restart.Interpret(fsview.View{Context: context, FileSystem: c.fileSystem}) // The overlay has no changes in these states.
+		var verdict string
+		// The overlay has no changes in these states.
+		err := restart.Interpret(fsview.View{Context: context, FileSystem: c.fileSystem}, func(result starlark.Value) {
+			verdict = cmp.Or(verdict, c.program.DescribeVerdict(restart.Function, result, true))
+		})
+		if err == nil {
+			c.usage.recordScriptError(describeIgnoredResult(restart.Function.Name(), restart.Function.Position(), verdict))
+		}
 		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			context.Insert(restartPhaseName, "")
 		}
@@ -126,7 +136,7 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 	})
 }
 
-// reportRestartFailures reports the failures and the coverage of result, and returns the union of the failures.
+// reportRestartFailures reports the failures, the coverage and the ignored verdicts of result, and returns the union of the failures.
 func (c *Check) reportRestartFailures(context task.Context, symbolic task.Symbolic, result lazy.Result) task.Condition {
 	var failed []task.Condition
 	for _, failure := range result.Failures {
@@ -137,5 +147,12 @@ func (c *Check) reportRestartFailures(context task.Context, symbolic task.Symbol
 	for _, coverage := range result.Coverage {
 		context.AddCoverage(coverage)
 	}
-	return symbolic.Or(failed...)
+	hasFailed := symbolic.Or(failed...)
+	for _, verdict := range result.IgnoredVerdicts {
+		if symbolic.IsFeasible(append(slices.Clip(verdict.Path), hasFailed.Not())) {
+			c.usage.recordScriptError(describeIgnoredResult(verdict.Name, verdict.Position, verdict.Description))
+			break
+		}
+	}
+	return hasFailed
 }

@@ -90,7 +90,7 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	i.run, r.thread = nil, nil
 	interpreterPool.Put(i)
 	if err == nil {
-		misuse := describeIgnoredResult(function.Name(), function.Position(), r.program.DescribeVerdict(function, result))
+		misuse := describeIgnoredResult(function.Name(), function.Position(), r.program.DescribeVerdict(function, result, false))
 		if misuse != nil && r.isSequential {
 			r.usage.recordScriptError(misuse)
 		} else if misuse != nil {

@@ -32,7 +32,7 @@ const readOnlyPrefix = "r"
 // the verdicts of their first crashes. Otherwise it returns encodedLimit, which is a reason, a newline and a source.
 func (c *Check) requireReadOnlyRestart(context task.Context, restart Restart, encodedLimit string) error {
 	if restart.InterpretReadOnly != nil {
-		err := restart.InterpretReadOnly(fsview.View{Context: context, FileSystem: c.fileSystem})
+		err := restart.InterpretReadOnly(fsview.View{Context: context, FileSystem: c.fileSystem}, nil)
 		if limit, isLimit := errors.AsType[*task.LimitError](err); !isLimit {
 			return nil
 		} else if limit.Reason != fsview.NeedsServersReason {

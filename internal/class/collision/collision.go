@@ -208,7 +208,7 @@ func (s *collisionSearch) findRuns(variants []int, positions map[uint32]int) {
 		hasNeighbor := index > 0 && run[0]-runs[index-1][1] <= marginLength || index+1 < len(runs) &&
 			runs[index+1][0]-run[1] <= marginLength
 		if isShort || isAtMargin || hasNeighbor || s.isRecord(newRunVersion(differing[run[0]:run[1]], variants), differing[run[0]-1]+1) ||
-			s.hasRareBoundary(newRunVersion(differing, variants), run) {
+			s.hasRareBoundary(newRunVersion(differing, variants), run) || s.hasRepeatedMask(differing, runs, index) {
 			s.addCollision(differing[run[0]:run[1]]...)
 		}
 	}

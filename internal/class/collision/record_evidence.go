@@ -17,6 +17,8 @@ const (
 	unchangedLength = 3
 	// boundaryLimit is the number of boundaries of one kind up to which the runs at them are too few to cancel by chance.
 	boundaryLimit = 64
+	// maskDistanceLimit is the number of runs on each side of one that hasRepeatedMask compares with it.
+	maskDistanceLimit = 4
 )
 
 // SetRegistry makes the checksums that the writers have computed evidence of records, whatever the encoding of their trailers.
@@ -74,6 +76,21 @@ func (s *collisionSearch) hasRareBoundary(version runVersion, run [2]int) bool {
 		hasStart, hasEnd := slices.Contains(boundaries, run[0]), slices.Contains(boundaries, run[1])
 		return (hasStart || hasEnd) && len(boundaries) <= boundaryLimit || hasStart && hasEnd && len(boundaries) <= distanceLimit
 	})
+}
+
+// hasRepeatedMask reports whether runs[index], which indexes sectors, has the CRC of one of the nearest other runs in the preimage. The CRC
+// of a record with its trailer depends only on the mask of that trailer, and two runs that cancel by chance share it once in 2^32.
+func (s *collisionSearch) hasRepeatedMask(sectors []int, runs [][2]int, index int) bool {
+	computeRegister := func(run [2]int) uint32 {
+		firstPiece, endPiece := s.sectors.starts[sectors[run[0]]], s.sectors.starts[sectors[run[1]-1]+1]
+		return s.updateRegister(^uint32(0), s.ends[firstPiece], s.ends[min(endPiece, len(s.preimage))])
+	}
+	others := slices.Concat(runs[max(0, index-maskDistanceLimit):index], runs[index+1:min(len(runs), index+1+maskDistanceLimit)])
+	if len(others) == 0 {
+		return false
+	}
+	register := computeRegister(runs[index])
+	return slices.ContainsFunc(others, func(other [2]int) bool { return computeRegister(other) == register })
 }
 
 // hasComputedRecord reports whether a writer has computed the CRC of the preimage from a position between earliest and latest to end.

@@ -125,6 +125,27 @@ func TestLongRecordWithAMaskedCRCCollides(t *testing.T) {
 	}
 }
 
+// Neither record has a boundary, and the second has another length.
+func TestLongRecordCollidesBesideAnotherWithItsMask(t *testing.T) {
+	const marginLength, recordLength = 500 * pieceLength, 1337 * pieceLength
+	for _, otherLength := range []int{20 * pieceLength, 1100 * pieceLength} {
+		random := rand.New(rand.NewPCG(10, 10))
+		var versions [2]string
+		for index := range versions {
+			for _, length := range []int{recordLength, otherLength} {
+				body := generateData(random, length-crcLength)
+				record := binary.LittleEndian.AppendUint32([]byte(body), checksum.CRC32C.ComputeSum(body).GetCRC()^0x1badf00d)
+				versions[index] += generateData(random, marginLength) + string(record)
+			}
+			versions[index] += generateData(random, marginLength)
+		}
+		swapped := versions[1][:marginLength] + versions[0][marginLength:][:recordLength] + versions[1][marginLength+recordLength:]
+		if !isMatched(t, newOverwrite(checksum.CRC32C, versions[:]...), versions[1], swapped) {
+			t.Errorf("beside a record of %d bytes, the swap of the record is not found", otherLength)
+		}
+	}
+}
+
 func TestLongRecordCollidesTogetherWithAShortOneInsideIt(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
 	const start, end = 30 * pieceLength, 33 * pieceLength

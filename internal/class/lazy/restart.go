@@ -114,7 +114,7 @@ func (p *Program) EvaluateRestart(
 				// The call does not depend on the others, and may take an equal share of their steps.
 				e.stepCount = stepLimit - stepLimit/max(len(argumentLists), options.GroupCount)
 			}
-			return e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil)
+			return e.recordVerdict(call.Function, e.callValue(call.Function, append([]value{restartModule}, argumentLists[index]...), nil))
 		}
 		if options.Crash != nil {
 			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}}

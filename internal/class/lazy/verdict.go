@@ -8,7 +8,8 @@ import (
 	"go.starlark.net/syntax"
 )
 
-// The results of check and of its callbacks are ignored. One that may be meant to fail a state is a verdict, and an error of the script.
+// The results of restart, check and the callbacks of check are ignored. One that may be meant to fail a state is a verdict, and an error
+// of the script.
 
 // resultDepthLimit is the nesting from which a list or tuple in a result is a verdict, whatever its elements.
 const resultDepthLimit = 4
@@ -19,8 +20,17 @@ var verdictDescriptions = map[string]string{
 	"tuple": "a tuple that is not empty", "dict": "a dict that is not empty", "set": "a set that is not empty",
 }
 
+// describeVerdictType returns "" if no value of typeName is a verdict. A restart may return the state that it has recovered, which
+// check can then use.
+func describeVerdictType(typeName string, isRestart bool) string {
+	if isRestart && typeName != "bool" && typeName != "string" {
+		return ""
+	}
+	return verdictDescriptions[typeName]
+}
+
 // DescribeVerdict returns "" unless result, which function has returned in the stock interpreter, is a verdict.
-func (p *Program) DescribeVerdict(function *starlark.Function, result starlark.Value) string {
+func (p *Program) DescribeVerdict(function *starlark.Function, result starlark.Value, isRestart bool) string {
 	var isVerdict bool
 	switch result.(type) {
 	case starlark.Bool:
@@ -33,7 +43,7 @@ func (p *Program) DescribeVerdict(function *starlark.Function, result starlark.V
 	if !isVerdict || returnsFileData(p.definitions[function.Position().String()]) {
 		return ""
 	}
-	return verdictDescriptions[result.Type()]
+	return describeVerdictType(result.Type(), isRestart)
 }
 
 // hasInformativeElement reports whether v is, or holds in lists and tuples, a value other than None and True. A comprehension over
@@ -87,7 +97,7 @@ func returnsFileData(definition *resolve.Function) bool {
 	return isMethod && slices.Contains([]string{"decode", "list_dir", "size"}, method.Name.Name)
 }
 
-// recordVerdict adds to Result.IgnoredVerdicts the result of function, which is check or a callback, and returns that result.
+// recordVerdict adds to Result.IgnoredVerdicts the result of function, which is restart, check or a callback, and returns that result.
 func (e *evaluator) recordVerdict(function, result value) value {
 	if result == starlark.None {
 		return result
@@ -105,14 +115,15 @@ func (e *evaluator) recordVerdict(function, result value) value {
 		}
 		for _, current := range listCases(result) {
 			typeName := e.getSample(current.value).Type()
-			if verdictDescriptions[typeName] == "" || current.value == starlark.True {
+			description := describeVerdictType(typeName, e.restart != nil)
+			if description == "" || current.value == starlark.True {
 				continue
 			}
 			isVerdict := e.testWhere(current.condition, func() condition { return e.testVerdict(current.value, typeName) })
 			if e.simplifyCondition(isVerdict) != never {
 				e.result.IgnoredVerdicts = append(e.result.IgnoredVerdicts, IgnoredVerdict{
 					Path: append(slices.Clone(e.path.conditions), isVerdict), Name: definition.Name, Position: definition.Pos,
-					Description: verdictDescriptions[typeName],
+					Description: description,
 				})
 			}
 		}
