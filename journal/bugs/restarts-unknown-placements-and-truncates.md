@@ -1,7 +1,9 @@
 # Two placements of `restart` are never recorded, and a partial truncate is never refuted
 
 - **Found by:** the independent test of restarts at 2440e3f7. 76ef93c has the same verdicts. The causes come from reading the code.
-- **Fix:** none was tried; the three bugs are open, and their cases are expected to fail.
+- **Fix of the placements:** if the earlier plans reproduce nothing, `reproduceCube` derives further ones, in which a write has the server of its first stripe and each
+  new directory is a free variable. A plan only selects a recorded execution, so it cannot give a false finding. That costs up to three more executions per open suspect.
+- **Open:** the truncate, whose case is expected to fail. A fix needs a new guarantee that each build is tested for, and none was tried.
 
 | case in `restarts` | symptom | cause |
 | --- | --- | --- |

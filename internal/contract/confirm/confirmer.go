@@ -115,7 +115,9 @@ func (c *Confirmer) resolveModel(suspect Suspect, model guard.Cube, lacksCauses 
 func (c *Confirmer) reproduceCube(suspect Suspect, cube guard.Cube) (hasNewCause bool, err error) {
 	changeLists := [][]secondcrash.Change{nil}
 	if suspect.IsSecondCrash {
-		changeLists = [][]secondcrash.Change{suspect.Pairs.ListRestartChanges(cube), nil}
+		// The exact changes come last, because a plan cannot place the directories that restart makes.
+		changes := suspect.Pairs.ListRestartChanges(cube)
+		changeLists = [][]secondcrash.Change{secondcrash.CoarsenChanges(changes), nil, changes}
 	}
 	for _, restartChanges := range changeLists {
 		for _, model := range []serverModel{metadataJournals, dataJournals, guaranteedServers} {

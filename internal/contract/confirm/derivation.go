@@ -141,7 +141,7 @@ func (x *classIndex) addRestart(p *problem, changes []secondcrash.Change, model 
 		}
 		locations := x.locateDirectories(c.DirectoryIDs)
 		if c.FileID != 0 && model == dataJournals && x.placement.StorageCount > 0 {
-			locations = []location{x.locateFile(c.FileID)}
+			locations = []location{x.locateStripe(c.FileID, c.Offset)}
 		}
 		switch {
 		case slices.Contains(c.DirectoryIDs, 0):
@@ -154,6 +154,19 @@ func (x *classIndex) addRestart(p *problem, changes []secondcrash.Change, model 
 		}
 		p.steps = append(p.steps, added)
 	}
+}
+
+// locateStripe returns the server that holds offset of a file, or its first one if the trace lacks its layout.
+func (x *classIndex) locateStripe(id uint64, offset int64) location {
+	at, p := x.locateFile(id), x.placement
+	for index := 0; offset > 0 && index < len(x.Trace.Calls); index++ {
+		if call := &x.Trace.Calls[index]; call.FileID == id && call.StripeSize > 0 && len(call.StripeServers) > 0 {
+			server := int(call.StripeServers[offset/call.StripeSize%int64(len(call.StripeServers))])
+			at.offset = (server - p.ServerCount - at.object.recordedServer + p.StorageCount) % p.StorageCount
+			break
+		}
+	}
+	return at
 }
 
 // isRefuted reports whether the declared guarantees exclude cube in every schedule of the class and every placement.
@@ -183,7 +196,7 @@ func (x *classIndex) derivePlan(cube guard.Cube, restartChanges []secondcrash.Ch
 	// Another order of the creations would move the other objects, so the plan names the servers of all.
 	servers := map[uint64]int{}
 	for placed, server := range found.servers {
-		if servers[placed.id] = server; server != placed.recordedServer {
+		if servers[placed.id] = server; server != placed.recordedServer && !secondcrash.IsNewDirectory(placed.id) {
 			plan.MovesFiles, plan.MovesDirectories = plan.MovesFiles || placed.isFile, plan.MovesDirectories || !placed.isFile
 		}
 	}

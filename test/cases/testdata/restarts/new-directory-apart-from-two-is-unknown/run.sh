@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: A broken `restart` is UNKNOWN if its failure needs a new directory apart from two old ones
-# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or a control fails.
 set -u
 case_directory=$(cd "$(dirname "$0")" && pwd)
