@@ -379,3 +379,22 @@ def run(io, rank):
 		}
 	}
 }
+
+func TestRestartAdvancesTwoCountersAsTheStockInterpreterDoes(t *testing.T) {
+	t.Parallel()
+	f := newRestartFixture(t, `
+def setup(io):
+    io.create("/a")
+def run(io, rank):
+    for step in range(4):
+        io.write(io.open("/a"), step, "abcd"[step])
+        io.create("/entry%d" % step)
+`)
+	conditions := []string{"last == 1", "last >= 2", "total > 3", `io.exists("/entry2")`, `io.holds("/a", 1, "b") and last != 3`}
+	f.compareRestarts(t, `last, total = [int(field) for field in ["0 0", "1 3", "2 9", "3 18", "4 30"][io.size("/a")].split(" ")]`, conditions, []string{
+		`last, total = last + 1, total + io.size("/a"); store_result(io, (last, total))`,
+		`total -= last; store_result(io, total + len(io.list_dir("/")))`,
+		`last = last + ([1] if io.exists("/entry3") else [2, 3])[-1]; store_result(io, last - total)`,
+		`store_result(io, last + (1 if io.exists("/entry1") else "error"))`,
+	}, 0)
+}
