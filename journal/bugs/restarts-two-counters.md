@@ -7,5 +7,5 @@
 - **Fix:** `locateEntry` drops the entries that are never at the position. In a restart, `addToNarrowedChoice` adds only to the cases that the flow permits. After a
   second crash, the solver's work counts an eighth toward the budget of an enumeration.
 - **Failed attempts:** a larger budget alone had no verdict in 40 s. Replacing a decided total by a constant left the sequence number a counter, and the solver could not relate the two.
-- **Cost:** 24 entries take 2 core-seconds in place of 5, and 48 take 6. A `restart` that applies entries twice took 27 s in place of 8 on a loaded machine, and now has exact counts.
+- **Cost:** 24 entries take 2 core-seconds in place of 5, and 48 take 6. 80 need `--run-budget 262144`, and take 26. A `restart` that applies entries twice took 27 s in place of 8 on a loaded machine, and now has exact counts.
 - **Test:** `restarts/replay-into-two-counters`.
