@@ -5,5 +5,15 @@ Its job ended in `error`, also after `resume` and a resubmission.
 
 - **Cause:** the sandbox's first process has PID 1, which its own signal does not kill. The Go runtime then exits with 2, the status of bad input.
 - **Fix:** it exits with 128 plus the signal's number, so the unit is retried.
-- **Limit:** a signal between the start of the Go runtime and the sandbox's `init` function still gives 2. That must happen in two attempts.
 - **Test:** `TestTerminatedSandboxHasTheStatusOfTheSignal`.
+
+## During the start of the Go runtime
+
+Found by the independent test of the cluster at b8e0d463, twice in 583 signals. Signals to only the sandboxes' first processes, within 2 ms of their start, ended 11 of 26 jobs so.
+
+- **Cause:** between the start of the runtime and the `init` function, the first process still exits with 2. The recording took that for the target's status.
+- **Fix:** that process writes to a pipe once it handles signals. Without that byte, `sandbox.RunCommand` returns a machine error, and the unit is retried.
+  No job of 28 then ended as bad input. A target's or checker's server that ends before its reply was already retried.
+- **Rejected:** a blocked or ignored SIGTERM, which the runtime unblocks and handles anyway.
+- **Cost:** one pipe per recording.
+- **Test:** `TestExitAtStartupIsNotThatOfTheProgram`.

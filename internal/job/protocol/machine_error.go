@@ -23,5 +23,6 @@ func IsMachineError(err error) bool {
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && (exit.ExitCode() < 0 || exit.ExitCode() >= sandbox.ExitAborted) {
 		return true
 	}
-	return slices.ContainsFunc(machineErrnos, func(errno error) bool { return errors.Is(err, errno) })
+	return errors.Is(err, sandbox.ErrEndedAtStartup) ||
+		slices.ContainsFunc(machineErrnos, func(errno error) bool { return errors.Is(err, errno) })
 }

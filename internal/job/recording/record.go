@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/recordbatch"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
@@ -46,7 +47,7 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath),
 		protocol.RetryVariable+"=1", protocol.DeferralVariable+"="+deferral)
 	stopMonitor := job.MonitorScratchSpace(directory)
-	err = command.Run()
+	err = sandbox.RunCommand(command)
 	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
 		return result, cmp.Or(spaceErr, err)
 	}

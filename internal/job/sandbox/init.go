@@ -20,6 +20,9 @@ func init() {
 		return
 	}
 	handleTerminationSignals()
+	if err := reportStartup(); err != nil {
+		exitWithError(err)
+	}
 	// Capabilities and Landlock rules belong to a thread, and a child inherits those of the forking one.
 	runtime.LockOSThread()
 	status, err := runInit(os.Args[1], os.Args[2:])
