@@ -34,31 +34,32 @@ type ledgerQuota struct {
 	measuredAt time.Time
 }
 
-// reserveBytes returns nil if byteCount more keep developer and the cluster within the given percentage of their limits.
-func (s *Server) reserveBytes(developer string, byteCount, percentage int64) error {
+// reserveBytes returns nil if totalBytes more keep the cluster within the given percentage of its limit, and the excessBytes
+// among them developer.
+func (s *Server) reserveBytes(developer string, totalBytes, excessBytes, percentage int64) error {
 	quota, totalLimit := &s.machine.quota, s.config.LedgerBytes/100*percentage
 	developerLimit := totalLimit / developerShareDivisor
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
-	getExcess := func(addedBytes int64) error {
+	getExcess := func(growthBytes int64) error {
 		const format = "the %s would have %d MiB in the ledger, limit is %d MiB; they keep that space until the end of their retention"
-		if size := quota.sizes.Excess[developer] + addedBytes; size > developerLimit {
+		if size := quota.sizes.Excess[developer] + growthBytes + excessBytes; size > developerLimit {
 			return fmt.Errorf(format, fmt.Sprintf("batches and large jobs of developer %q", developer), size>>20, developerLimit>>20)
-		} else if size := quota.sizes.Total + addedBytes; size > totalLimit {
+		} else if size := quota.sizes.Total + growthBytes + totalBytes; size > totalLimit {
 			return fmt.Errorf(format, "jobs of all developers", size>>20, totalLimit>>20)
 		}
 		return nil
 	}
 	// The growth is that of all developers, so only a recent measurement can refuse one. Between two, a little may pass the limit.
-	if growthBytes := quota.growthBytes.Load(); getExcess(growthBytes+byteCount) != nil &&
+	if growthBytes := quota.growthBytes.Load(); getExcess(growthBytes) != nil &&
 		(growthBytes > developerLimit/16 || time.Since(quota.measuredAt) > measurementLifetime) {
 		quota.sizes = readLedger(s.machine, (*ledger.Ledger).CaptureSizes)()
 		quota.growthBytes.Add(-growthBytes)
 		quota.measuredAt = time.Now()
 	}
-	err := getExcess(byteCount)
+	err := getExcess(0)
 	if err == nil {
-		quota.growthBytes.Add(byteCount)
+		quota.growthBytes.Add(totalBytes)
 	}
 	return err
 }
@@ -67,8 +68,12 @@ func (s *Server) reserveBytes(developer string, byteCount, percentage int64) err
 // leave a quarter of each limit to the results of the accepted ones.
 func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (refusal *api.Error, _ error) {
 	requestBytes := int64(len(codec.MustMarshal(request)))
-	copiedBytes := readLedger(s.machine, func(state *ledger.Ledger) int64 { return state.EstimateCopiedBytes(developer, request, s.build) })
-	err := s.reserveBytes(developer, requestBytes+copiedBytes, 75)
+	var excessBytes int64
+	copiedBytes := readLedger(s.machine, func(state *ledger.Ledger) (totalBytes int64) {
+		totalBytes, excessBytes = state.EstimateCopiedBytes(developer, request, s.build)
+		return totalBytes
+	})
+	err := s.reserveBytes(developer, requestBytes+copiedBytes, requestBytes+excessBytes, 75)
 	if err == nil {
 		return nil, nil
 	}
@@ -77,7 +82,8 @@ func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (r
 	if len(request.Submissions) == 0 && len(request.Entries) == 1 && requestBytes <= maximumRejectionBytes {
 		percentage = rejectionPercentage
 	}
-	if s.reserveBytes(developer, requestBytes+int64(len(request.Submissions)*len(refusal.Message)), percentage) != nil {
+	entryBytes := requestBytes + int64(len(request.Submissions)*len(refusal.Message))
+	if s.reserveBytes(developer, entryBytes, entryBytes, percentage) != nil {
 		return nil, refusal
 	}
 	return refusal, nil
@@ -85,7 +91,8 @@ func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (r
 
 // admitResult returns an error that counts as a failure of the unit, so that its job becomes incomplete and can be resumed.
 func (s *Server) admitResult(developer string, request api.CompleteRequest) error {
-	if err := s.reserveBytes(developer, int64(len(codec.MustMarshal(request))), 100); err != nil {
+	resultBytes := int64(len(codec.MustMarshal(request)))
+	if err := s.reserveBytes(developer, resultBytes, resultBytes, 100); err != nil {
 		return api.NewError(api.Invalid, "%v", err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -49,5 +50,28 @@ func TestOversizedManifestIsRefused(t *testing.T) {
 	} {
 		_, err := c.operator.SubmitRequest(c.ctx, api.SubmitRequest{Batch: "night", Entries: entries})
 		requireErrorText(t, err, expected)
+	}
+}
+
+func TestReusedResultCountsTowardTheDeveloperOnlyBeyondTheAllowance(t *testing.T) {
+	t.Parallel()
+	for findingCount, isAdmitted := range map[int]bool{2: true, 8: false} {
+		c := newTestCluster(t, 1, func(config *coordinator.Config) { config.LedgerBytes = 8 << 20 })
+		source, summary := c.newSubmissions(1, 5), report.Summary{}
+		source[0].Spec.Target = c.uploadBlob("target")
+		for index := range findingCount {
+			summary.Findings = append(summary.Findings, report.Finding{ID: fmt.Sprint(index), Message: strings.Repeat("x", 4000)})
+		}
+		testutil.RequireValue(c.newClient(c.issueCredential(credentials.Worker, "worker")).CompleteUnit(c.ctx, api.CompleteRequest{
+			ID: api.UnitID{JobID: c.submitJobs(c.operator, "first", source)[0]}, InputHash: api.HashInputs(source[0].Spec.Trace, job.Unit{}),
+			Result: job.Result{Summary: summary}, Build: testutil.RequireValue(job.GetBuildHash())(t),
+		}))(t)
+		copies := slices.Repeat(source, 150)
+		for index := range copies {
+			copies[index].Name = fmt.Sprint(index)
+		}
+		if err := testutil.RequireValue(c.operator.Submit(c.ctx, "second", copies))(t)[0].Error; (err == nil) != isAdmitted {
+			t.Errorf("copies of a result with %d findings have the error %v, expected isAdmitted = %t", findingCount, err, isAdmitted)
+		}
 	}
 }

@@ -95,6 +95,8 @@ type Ledger struct {
 	// The indexes are functions of state.
 	jobsByID     map[string]*Job
 	batchesByKey map[batchKey]*batch
+	// jobsBySubmission has the jobs of batches. Of several with one key it has the last in Jobs.
+	jobsBySubmission map[submissionKey]*Job
 	// jobVersions is empty after version8.
 	jobVersions map[versionKey][]*Job
 	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
@@ -156,6 +158,7 @@ func (l *Ledger) cloneState() state {
 func (l *Ledger) buildIndexes() {
 	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey]*Job{}, map[string]int{}
 	l.jobVersions, l.activeJobCount, l.pendingUnitCount = map[versionKey][]*Job{}, 0, 0
+	l.jobsBySubmission = map[submissionKey]*Job{}
 	for _, record := range l.Jobs {
 		l.indexNewJob(record)
 	}
@@ -167,6 +170,9 @@ func (l *Ledger) buildIndexes() {
 
 func (l *Ledger) indexNewJob(record *Job) {
 	l.jobsByID[record.ID] = record
+	if record.Batch != "" {
+		l.jobsBySubmission[submissionKey{record.getBatchKey(), record.Name, record.Spec}] = record
+	}
 	l.indexJobVersion(record)
 	l.indexJob(record, +1)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
@@ -38,6 +39,30 @@ func TestResultIsReusedOnlyIfAllItsInputsAreEqual(t *testing.T) {
 		second := requireValue(l.GetJobs(query, "")).Jobs[0].Report
 		if (second.ReusedFrom == first) != test.isReused || second.Status.IsFinal() != test.isReused {
 			t.Errorf("%s: the second job is %s and reuses %q, expected isReused = %t", name, second.Status, second.ReusedFrom, test.isReused)
+		}
+	}
+}
+
+func TestResubmissionFindsTheSuccessorOfExpiredDamagedJobs(t *testing.T) {
+	// The replicas of engine 8 make a second job, so this release must do the same among them.
+	for engine, isFound := range map[string]bool{"8": false, "9": true} {
+		l, release := newTestLedger(t), Release{formatVersion, engine, OldestRelease.OldestEngineVersion}
+		submitJob := func(damagedID string) string {
+			request := api.SubmitRequest{Batch: "night", Submissions: []api.Submission{{Entry: api.Entry{Path: "/a.star"}}}}
+			submit := &Submit{Request: request, Limits: testLimits, Recomputations: []int{0}, DamagedJobIDs: map[string]bool{damagedID: true}}
+			return l.applyCommand(Command{Release: release, Submit: submit}).Submitted[0].JobID
+		}
+		latestID := submitJob("")
+		for range 2 {
+			l.applyCommand(Command{Release: release, Complete: &api.CompleteRequest{ID: api.UnitID{JobID: latestID}}})
+			latestID = submitJob(latestID)
+		}
+		aging := &Aging{Revision: l.Revision, Elapsed: time.Hour, Retention: time.Hour}
+		if count := l.applyCommand(Command{Release: release, Aging: aging}).ExpiredJobCount; count != 2 {
+			t.Fatalf("engine %s: %d jobs have expired, expected 2", engine, count)
+		}
+		if id := submitJob(""); (id == latestID) != isFound {
+			t.Errorf("engine %s: the submission has the job %s, and the latest was %s; expected isFound = %t", engine, id, latestID, isFound)
 		}
 	}
 }

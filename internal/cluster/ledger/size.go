@@ -51,18 +51,20 @@ func (l *Ledger) CaptureSizes() func() Sizes {
 }
 
 // EstimateCopiedBytes bounds what the new jobs of submit add to the ledger beyond the size of its request. Each has a copy of
-// the request's attributes, and may have one of an earlier result.
-func (l *Ledger) EstimateCopiedBytes(developer string, request api.SubmitRequest, build digest.Hash) (byteCount int64) {
+// the request's attributes, and may have one of an earlier result. excessBytes bounds the part that counts toward Sizes.Excess.
+func (l *Ledger) EstimateCopiedBytes(developer string, request api.SubmitRequest, build digest.Hash) (totalBytes, excessBytes int64) {
 	submit, resultSizes := Submit{Developer: developer, Request: request}, map[*Job]int{nil: 0}
 	for index, submission := range request.Submissions {
-		if l.jobsByID[submit.getJobID(index)] != nil { // The successor of a damaged job reuses no result.
+		if l.jobsByID[l.findLatestID(submit, index)] != nil { // The successor of a damaged job reuses no result.
 			continue
 		}
 		source := l.completeJobs[resultKey{submission.Spec, build}]
 		if _, isMeasured := resultSizes[source]; !isMeasured {
 			resultSizes[source] = len(codec.MustMarshal(source.Summary))
 		}
-		byteCount += int64(recordOverheadBytes + len(request.Batch) + len(request.Session) + len(request.Label) + resultSizes[source])
+		overheadBytes := recordOverheadBytes + len(request.Batch) + len(request.Session) + len(request.Label)
+		totalBytes += int64(overheadBytes + resultSizes[source])
+		excessBytes += int64(overheadBytes + max(resultSizes[source]-ordinaryJobBytes, 0))
 	}
-	return byteCount
+	return totalBytes, excessBytes
 }

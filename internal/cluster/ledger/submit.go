@@ -69,8 +69,21 @@ func deriveNextID(id string) string {
 	return digest.HashBytes([]byte("damaged " + id)).String()[:jobIDLength]
 }
 
-// findLatestID follows deriveNextID as far as such jobs exist.
-func (l *Ledger) findLatestID(id string) string {
+// submissionKey has what makes two submissions to a batch the same.
+type submissionKey struct {
+	batchKey
+	jobName string
+	spec    job.Spec
+}
+
+// findLatestID returns the ID of the latest job of a submission, or that of its first one if it has none.
+func (l *Ledger) findLatestID(submit Submit, index int) string {
+	id, submission := submit.getJobID(index), submit.Request.Submissions[index]
+	// Retention can remove the jobs through which deriveNextID leads to the latest.
+	latest := l.jobsBySubmission[submissionKey{batchKey{submit.Developer, submit.Request.Batch}, submission.Name, submission.Spec}]
+	if latest != nil && l.Includes(Release{EngineVersion: "9"}) {
+		id = latest.ID
+	}
 	for l.jobsByID[deriveNextID(id)] != nil {
 		id = deriveNextID(id)
 	}
@@ -81,7 +94,7 @@ func (l *Ledger) findLatestID(id string) string {
 func (l *Ledger) ListExistingBlobs(developer string, request api.SubmitRequest) map[string][]digest.Hash {
 	submit, blobs := Submit{Developer: developer, Request: request}, map[string][]digest.Hash{}
 	for index := range request.Submissions {
-		if record := l.jobsByID[l.findLatestID(submit.getJobID(index))]; record != nil && record.Status.IsFinal() {
+		if record := l.jobsByID[l.findLatestID(submit, index)]; record != nil && record.Status.IsFinal() {
 			blobs[record.ID] = record.listOutputBlobs()
 		}
 	}
@@ -93,7 +106,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 	effect.Submitted = make([]api.SubmitResult, len(request.Submissions))
 	isCreated := make([]bool, len(request.Submissions))
 	for index, submission := range request.Submissions {
-		id := l.findLatestID(submit.getJobID(index))
+		id := l.findLatestID(submit, index)
 		if submit.DamagedJobIDs[id] {
 			id = deriveNextID(id)
 		}
