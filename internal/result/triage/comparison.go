@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -11,8 +12,18 @@ import (
 
 // CompareBatches returns the causes of both batches, each with its Change.
 func CompareBatches(earlier, current []report.Report) []Cause {
+	causes, _ := CompareBatchesContext(context.Background(), earlier, current) // Only the end of a context is an error.
+	return causes
+}
+
+// CompareBatchesContext is CompareBatches, but returns an error once ctx has ended. A finding of a job without a unique
+// predecessor can take a pass over all of earlier.
+func CompareBatchesContext(ctx context.Context, earlier, current []report.Report) ([]Cause, error) {
 	matches, missing := matchJobs(earlier, current)
 	causes := collectCauses(current, func(jobIndex int, finding report.Finding) (Change, string) {
+		if ctx.Err() != nil {
+			return "", ""
+		}
 		return classifyFinding(finding, current[jobIndex].Summary, earlier, matches[jobIndex])
 	})
 	isContinued := map[string]bool{}
@@ -28,8 +39,14 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 	}
 	for _, cause := range collectCauses(earlier, func(jobIndex int, finding report.Finding) (Change, string) {
 		causeID, jobReport := finding.GetCauseID(), earlier[jobIndex]
-		successors := selectJobs(current, func(index int) bool { return slices.Contains(matches[index].predecessors, jobIndex) })
-		if isContinued[causeID] || slices.ContainsFunc(successors, func(index int) bool { return HasCause(current[index].Summary, finding) }) {
+		if isContinued[causeID] || ctx.Err() != nil {
+			return Known, ""
+		}
+		successors := selectJobs(current, func(index int) bool {
+			_, isPredecessor := slices.BinarySearch(matches[index].predecessors, jobIndex)
+			return isPredecessor
+		})
+		if slices.ContainsFunc(successors, func(index int) bool { return HasCause(current[index].Summary, finding) }) {
 			return Known, ""
 		}
 		if slices.Contains(missing, jobIndex) {
@@ -45,7 +62,10 @@ func CompareBatches(earlier, current []report.Report) []Cause {
 			causes = append(causes, cause)
 		}
 	}
-	return sortCauses(causes)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return sortCauses(causes), nil
 }
 
 // classifyFinding relates a finding of current, which has match, to baseline.
@@ -119,15 +139,18 @@ func isSameTracedProgram(a, b report.Configuration, hashPrefix string) bool {
 // isKnownBugOfBuild reports whether the orderings of the findings of baseline at the code site of finding prevent it too.
 // Only a site below the application is the same code in every workload.
 func isKnownBugOfBuild(finding report.Finding, baseline []report.Report) bool {
+	if finding.Layer == string(task.Application) {
+		return false
+	}
 	var atSite []report.Finding
-	for _, jobReport := range baseline {
-		for _, other := range jobReport.Findings {
+	for index := range baseline {
+		for _, other := range baseline[index].Findings {
 			if other.GetCauseID() == finding.GetCauseID() {
 				atSite = append(atSite, other)
 			}
 		}
 	}
-	return finding.Layer != string(task.Application) && isCovered(finding, atSite)
+	return isCovered(finding, atSite)
 }
 
 // hasUnprovedMatch reports whether one of earlier looks like finding, and either lacks orderings.

@@ -1,6 +1,9 @@
 package triage
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -71,5 +74,23 @@ func TestFindingIsKnownOnlyFromItsOwnJob(t *testing.T) {
 		if missing := ListMissingJobs(test.earlier, test.current); !slices.Equal(actual, test.expected) || !slices.Equal(missing, test.expectedMissing) {
 			t.Errorf("%s: changes %q and missing jobs %q, expected %q and %q", name, actual, missing, test.expected, test.expectedMissing)
 		}
+	}
+}
+
+// A comparison of all pairs of these jobs takes minutes.
+func TestLargeBatchesAreComparedUntilTheContextEnds(t *testing.T) {
+	const jobCount = 12000
+	var earlier, current []report.Report
+	for index := range jobCount {
+		earlier = append(earlier, newScriptJob(fmt.Sprint(index), fmt.Sprint("code ", index), "write /a before mark"))
+		current = append(current, newScriptJob(fmt.Sprint(index), fmt.Sprint("edited code ", index), "write /a before mark"))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	if causes, err := CompareBatchesContext(ctx, earlier, current); err != nil || len(causes) != 1 || causes[0].Change != Known {
+		t.Errorf("the comparison has %d causes and the error %v, expected one known cause", len(causes), err)
+	}
+	cancel()
+	if causes, err := CompareBatchesContext(ctx, earlier, current); causes != nil || !errors.Is(err, context.Canceled) {
+		t.Errorf("the canceled comparison has %d causes and the error %v, expected only context.Canceled", len(causes), err)
 	}
 }

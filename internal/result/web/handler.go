@@ -133,10 +133,10 @@ func (h handler) compareJobs(ctx context.Context, reports []report.Report, basel
 	}
 	list, err := h.listJobs(ctx, api.JobQuery{JobSelection: baseline})
 	earlier := listCurrentReports(list.Jobs)
+	causes, comparisonErr := triage.CompareBatchesContext(ctx, earlier, reports)
 	return render.Batch{
-		Reports: reports, Causes: triage.CompareBatches(earlier, reports),
-		BaselineName: render.FormatBaselineName(baseline.Batch, baseline.Developer, earlier),
-	}, err
+		Reports: reports, Causes: causes, BaselineName: render.FormatBaselineName(baseline.Batch, baseline.Developer, earlier),
+	}, cmp.Or(err, comparisonErr)
 }
 
 func (h handler) getBatchView(request *http.Request) (any, error) {
