@@ -92,7 +92,8 @@ The youngest such unit is stopped, so a developer's oldest ones finish or time o
 - With fewer slots than developers, a developer can lose their only slot. They then lose ties for 5 s, which doubles up to 40 s
   until they commit a unit. The first version stopped there. In the fault test on two cores, where correct units took 3 s, developers
   stopped each other 88 times in 393 executions, and one job took over four minutes. Now the claimant must have waited 2 s, and the
-  victim must have run three times as long as the claimant's own recent units.
+  victim must have run three times as long as the claimant's own recent units,
+  [within a bound](bugs/cluster-long-unit-delays-the-next-turn.md).
 
 On a loaded machine with two workers of two slots, six jobs of about 1.9 s took 1.9 to 3.0 s beside twelve spinning jobs. Beside twelve
 jobs that write a log without end to a shared scratch directory of 512 MiB, they took 1.9 to 4.7 s.

@@ -161,11 +161,14 @@ func (s *Scheduler) rebalanceChildren(parent *share, engine string, overdue []*l
 func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*lease, entitlement int, turn time.Duration) *lease {
 	parent, isEligible := claimant.parent, s.newEligibilityTest(waiting)
 	leaseCount := parent.getUsage(waiting.job.record.EngineVersion).leaseCount
-	findLease := func(keptLeaseCount int, minimumAge time.Duration) (best *lease) {
+	findLease := func(keptLeaseCount int, claimantUnitDuration time.Duration) (best *lease) {
 		for _, l := range s.listSurplusLeases(parent, overdue, keptLeaseCount) {
 			// The oldest unit runs twice as long after each preemption, so that some unit finishes or times out.
 			doublingCount := max(l.unit.preemptionCount, parent.findChild(l).turnDoublingCount)
 			isProtected := keptLeaseCount == 0 && l == overdue[len(overdue)-1] && (s.now-l.grantedAt)>>doublingCount < turn
+			// A preemption would only waste work among developers whose units are similarly long. The claimant's alone
+			// extend no turn beyond rotationPeriod.
+			minimumAge := min(3*claimantUnitDuration, max(3*parent.findChild(l).unitDuration, rotationPeriod-api.BusyHeartbeatInterval))
 			if !isProtected && s.now-l.grantedAt >= minimumAge && (best == nil || l.unit.preemptionCount <= best.unit.preemptionCount) &&
 				isEligible(l.worker) {
 				best = l
@@ -174,11 +177,10 @@ func (s *Scheduler) selectVictim(claimant *share, waiting *unit, overdue []*leas
 		return best
 	}
 	victim := findLease(entitlement, 0)
-	// With more classes or developers than slots they take turns. That needs a preemption only if no unit is about to finish,
-	// and it would only waste work among developers whose units are similarly long.
+	// With more classes or developers than slots they take turns. That needs a preemption only if no unit is about to finish.
 	if victim == nil && (parent == &s.root || parent.parent == &s.root) && entitlement == 1 && len(overdue) == leaseCount &&
 		s.now-claimant.satisfiedAt >= turn {
-		return findLease(0, 3*claimant.unitDuration)
+		return findLease(0, claimant.unitDuration)
 	}
 	return victim
 }

@@ -158,3 +158,23 @@ func TestDevelopersWithEquallyLongUnitsDoNotPreemptEachOther(t *testing.T) {
 		t.Errorf("%d units were preempted, expected at most one for each developer's first turn", s.Scheduler.GetCounters().Preemptions)
 	}
 }
+
+func TestLongUnitOfTheClaimantDoesNotExtendAFirstTurn(t *testing.T) {
+	for _, unitDuration := range []time.Duration{time.Second, 4 * time.Second, 23 * time.Second, 2 * time.Minute} {
+		s := newSlotSimulation(t, 1)
+		s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
+		s.submitJobs("ada", "night", 4, unitDuration)
+		s.runFor(unitDuration + time.Second)
+		s.submitJobs("bob", "night", 1, time.Hour)
+		for deadline := s.now + shareTimeout; s.countSlots("bob") == 0 && s.now < deadline; {
+			s.runFor(simulationStep)
+		}
+		turnStart := s.now
+		for s.countSlots("bob") > 0 && s.now-turnStart <= shareTimeout {
+			s.runFor(simulationStep)
+		}
+		if turn := s.now - turnStart; turn == 0 || turn > shareTimeout {
+			t.Errorf("after a unit of %s, bob's first turn has lasted %s, expected above 0 and at most %s", unitDuration, turn, shareTimeout)
+		}
+	}
+}
