@@ -9,3 +9,5 @@ Left open by [K27-oversized-results.md](K27-oversized-results.md).
 - **Failed on the way:** a limit of 1 GiB still exceeded the 1.5 GB in which the doubling with `+` ends.
 - **Cost:** one pass over the operands. The sum of many large values, and a format that repeats one operand, are bounded only by the memory limit.
 - **Tests:** `TestOversizedResultIsUnexplorableWithItsLine`, `usage/K27-join-exhausts-memory`.
+- **Still open:** the sum (`usage/many-large-values-exhaust-memory`); the repeated operand has a limit now. A count of all allocations would refuse
+  correct checks that free their values, and the size of the live heap is not deterministic. Neither was built.

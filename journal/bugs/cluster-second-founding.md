@@ -12,3 +12,9 @@ Found by the independent test of the operator's tools at 96954ca.
   update the credentials after each replacement.
 - **Cost:** to found a new cluster with such a directory, remove that file, as the log says.
 - **Tests:** `TestReplacedMachinesFoundNoSecondCluster`, whose part `without contact` is expected to fail.
+
+## A token that is installed again
+
+Still open, as the independent test of the cluster at b8e0d463 confirmed. With the token, empty coordinators have exactly the input of a first start, so no
+rule of theirs can refuse it. A token that expires would depend on clocks, and break a late first start. A worker or storage node that has kept its
+directory detects the second cluster. `TestReinstalledFoundingTokenFoundsNoSecondCluster` is expected to fail.
