@@ -77,7 +77,7 @@ func TestFindingIsKnownOnlyFromItsOwnJob(t *testing.T) {
 	}
 }
 
-// A comparison of all pairs of these jobs takes minutes.
+// The batches are large enough that a comparison of all pairs of jobs shows in the duration.
 func TestLargeBatchesAreComparedUntilTheContextEnds(t *testing.T) {
 	const jobCount = 12000
 	var earlier, current []report.Report
