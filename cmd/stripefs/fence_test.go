@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 
 	"lakemoor.example/crashcut/checkpoint"
@@ -100,5 +103,36 @@ func TestRestoreDuringSaveReturnsOneStep(t *testing.T) {
 		if step, data, err := checkpoint.Restore(client, "/", 0); err != nil || string(data) != fmt.Sprint(step.Number) {
 			t.Errorf("Save before exchange %d: Restore returned %+v, %q and %v, expected a step with its data", exchangeIndex, step, data, err)
 		}
+	}
+}
+
+// failingRank fails each exchange with a storage server with errno, unless that is 0.
+type failingRank struct {
+	record.Rank
+	errno syscall.Errno
+}
+
+func (r failingRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	if r.errno != 0 && requests[0].Server >= stripefs.MetadataServerCount {
+		return nil, r.errno
+	}
+	return r.Rank.Exchange(requests)
+}
+
+func TestFailedSaveHasEachErrnoOnAllRanks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	cluster.connectClient() // It activates the servers.
+	for index, errnos := range [][3]syscall.Errno{{0, syscall.ECANCELED, 0}, {0, syscall.ESTALE, syscall.ECANCELED}} {
+		requireNoError(t, record.RunUntraced(t.Context(), clusterKey, cluster.addresses[:], record.Job{RankCount: 3, Run: func(rank record.Rank) error {
+			options := checkpoint.Options{Directory: fmt.Sprint("/", index), Layout: checkpoint.FilePerRank, Keep: 1}
+			err := checkpoint.Save(stripefs.NewSession(failingRank{rank, errnos[rank.GetIndex()]}), oldData, options)
+			for _, errno := range []syscall.Errno{syscall.ECANCELED, syscall.ESTALE, syscall.EIO} {
+				if errors.Is(err, errno) != slices.Contains(errnos[:], errno) {
+					t.Errorf("errors.Is(%v, %v) is wrong on rank %d, expected the errors %d", err, errno, rank.GetIndex(), errnos)
+				}
+			}
+			return nil
+		}}))
 	}
 }
