@@ -62,10 +62,11 @@ func replaceResults(out, source response) response {
 
 // resultProbe is the network of a client that reads one directory and one file.
 type resultProbe struct {
-	// reply has the added fields of all responses. With usesReply, it is the whole response to operation.
-	operation operation
-	reply     response
-	usesReply bool
+	// reply has the added fields of the responses to operation, and otherReply those of all others. With usesReply, reply is the
+	// whole response to operation.
+	operation         operation
+	reply, otherReply response
+	usesReply         bool
 	// The directory and the file are different in each round, so that results show whether the client has used a cache.
 	round, requestCount int
 	hasSentOperation    bool
@@ -74,7 +75,7 @@ type resultProbe struct {
 
 // runResultProbe makes each kind of read on a client of its own, and all on one more client, whose cache they can share.
 func runResultProbe(op operation, earlier, later response) (probe *resultProbe) {
-	probe = &resultProbe{operation: op}
+	probe = &resultProbe{operation: op, otherReply: earlier}
 	defer func() {
 		if value := recover(); value != nil { // The responses can violate the assumptions of a changed client.
 			probe.hasSentOperation = false
@@ -131,7 +132,11 @@ func (p *resultProbe) Exchange(requests []wire.Request) (replies [][]byte, err e
 	}
 	for _, message := range requests {
 		in, text := decodeMessage[request](message.Message), fmt.Sprint("round", p.round)
-		out := replaceResults(p.reply, response{Entry: p.getEntry(in.Name), Size: StripeAlignment - int64(p.round), Data: []byte(text), Names: []string{text}})
+		out := p.otherReply
+		if in.Operation == p.operation {
+			out = p.reply
+		}
+		out = replaceResults(out, response{Entry: p.getEntry(in.Name), Size: StripeAlignment - int64(p.round), Data: []byte(text), Names: []string{text}})
 		isOnPath := in.Operation == opLookup && in.Name != probeName || in.Operation == opList && in.ID != RootID
 		if in.Operation == p.operation && !isOnPath && p.usesReply {
 			out, p.hasSentOperation = p.reply, true
