@@ -175,9 +175,20 @@ func TestWriteOfLiveClientTakesEffectDespiteAppends(t *testing.T) {
 	}
 }
 
-// The storage servers keep running, and the first 50 messages to them in each call are lost.
 func TestConflictReachesServerDespiteConnectionResets(t *testing.T) {
 	t.Parallel()
+	requireNoError(t, compareLateWrites(t, wire.ErrConnectionLost))
+}
+
+func TestConflictReachesServerBehindARefusingFirewall(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectKnownBug(t, "a refusal by a firewall looks like a stopped server", compareLateWrites(t, wire.ErrConnectionRefused))
+}
+
+// compareLateWrites returns an error for each late write that has an effect. The storage servers keep running, and the first 50
+// messages to them in each call fail with lossErr.
+func compareLateWrites(t *testing.T, lossErr error) (err error) {
+	t.Helper()
 	for name, call := range map[string]clientCall{
 		"rename": newRenameCall("/a/file", "/a/final"), "rename of the parent": newRenameCall("/a", "/final"),
 		"append to another unit": newWriteCall("/a/file", threeUnits-5, 5),
@@ -188,6 +199,7 @@ func TestConflictReachesServerDespiteConnectionResets(t *testing.T) {
 			runCalls(t, later, newPathCall((*stripefs.Client).Mkdir, "/a"), newCreateCall("/a/file"), newSyncedWriteCall("/a/file", 0, 50))
 			delayed := cluster.runUntilKill(newWriteCall("/a/file", 3, 6), exchangeCount)
 			isKilled = delayed != nil
+			cluster.lossError = lossErr
 			cluster.interceptMessage = func(server int) bool {
 				lostCounts[server]++
 				return server >= stripefs.MetadataServerCount && lostCounts[server] <= 50
@@ -197,10 +209,11 @@ func TestConflictReachesServerDespiteConnectionResets(t *testing.T) {
 			expected := describeTree(t, later, "/")
 			testutil.RequireValue(cluster.Exchange(delayed))(t)
 			if actual := describeTree(t, later, "/"); actual != expected {
-				t.Errorf("%s, kill %d: the tree is %q, expected %q", name, exchangeCount, actual, expected)
+				err = errors.Join(err, fmt.Errorf("%s, kill %d: the tree is %q, expected %q", name, exchangeCount, actual, expected))
 			}
 		}
 	}
+	return err
 }
 
 func TestReadSparseReportsLostWrite(t *testing.T) {
