@@ -197,6 +197,36 @@ func (e *evaluator) listElements(iterator *elementIterator, t *text) (entries []
 	return entries
 }
 
+// fieldPieceLimit is the number of sectors that a binary field can overlap.
+const fieldPieceLimit = 2
+
+// enumerateIterator returns a stock iterator for each content of t, the text of iterator in the flow, or nil if listElements is preferable.
+//
+// All bytes of a piece select the same variant, but arithmetic on their entries builds the product of their values, because mapCases
+// keeps the cases that the flow excludes. The enumeration avoids that for a text that may be a field, or has a piece with many variants.
+func (e *evaluator) enumerateIterator(iterator *elementIterator, t *text) value {
+	varyingCount, hasManyVariants := 0, false
+	for current := range e.iteratePieces(t, 0, t.length.maximum) {
+		varyingCount += min(1, len(current.variants)-1)
+		hasManyVariants = hasManyVariants || len(current.variants) > choiceLimit
+	}
+	if varyingCount > fieldPieceLimit && !hasManyVariants {
+		return nil
+	}
+	contents := e.limitEnumeration(e.getEnumerationBudget(), func() value {
+		return e.applyStock([]value{iterator}, func(operands []value) (value, error) {
+			if varyingCount > 1 { // Otherwise listElements visits as many elements.
+				e.chargeWork(conditionWork * int(t.length.maximum))
+			}
+			return operands[0], nil
+		})
+	})
+	if contents == nil {
+		e.overflowCounts[e.position]++
+	}
+	return contents
+}
+
 // forkOnEntries calls body with the entries of each case of iterable, which it must not modify or keep.
 func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) value {
 	return e.forkOnValue(iterable, func(iterable value) value {
@@ -218,6 +248,8 @@ func (e *evaluator) forkOnEntries(iterable value, body func([]guarded) value) va
 			t := e.narrowText(iterable.text)
 			if e.hasFewContents(t) {
 				return e.forkOnStock(iterable, func(stock value) value { return e.forkOnEntries(stock, body) })
+			} else if contents := e.enumerateIterator(iterable, t); contents != nil {
+				return e.forkOnEntries(contents, body)
 			}
 			entries = e.listElements(iterable, t)
 		case starlark.Iterable:
