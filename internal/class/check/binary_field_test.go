@@ -34,7 +34,8 @@ func TestFieldThatIsDecodedFromItsBytesHasTheFailuresOfTheStockInterpreter(t *te
 			isTorn               bool
 		}{{100, 100, false}, {12, 4092, true}} {
 			f := newFixture(t, fmt.Sprintf(binaryFieldSource, test.versionCount, test.offset, decoder), workload.Options{})
-			lazyResult := f.findClasses(false, 0)
+			const runBudget = 2048 // The product of the values of the bytes exceeds it.
+			lazyResult := f.findClasses(false, runBudget)
 			if lazyResult.usesInterpreter || (len(lazyResult.Leaves) > 0) != test.isTorn {
 				t.Fatalf("%q with %+v needs the stock interpreter, or has %d leaves", decoder, test, len(lazyResult.Leaves))
 			}
