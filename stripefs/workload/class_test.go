@@ -168,6 +168,31 @@ def run(io, rank):
 	testutil.ExpectKnownBug(t, "each pair of consecutive winners needs its own executions", violation)
 }
 
+// The script has the races of the form no_barrier of the night's pattern leader_election.
+func TestElectionAfterTheRemovalOfALockCoversOnePreemption(t *testing.T) {
+	testutil.SkipLongTest(t)
+	const source = `ranks = %d
+def run(io, rank):
+    for step in range(3):
+        io.mkdir("/part%%d.%%d" %% (step, rank))
+        is_leader = io.attempt(io.mkdir, "/lock%%d" %% step) == None
+        io.barrier()
+        if is_leader:
+            io.rmdir("/lock%%d" %% step)
+            io.fsync_dir("/")
+`
+	const executionLimit = 200 // The search of that pattern with 16 ranks ends after about as many.
+	if result := searchScript(t, fmt.Sprintf(source, 4), executionLimit, stripefs.DescribeRequest); !result.IsComplete {
+		t.Errorf("the bound for 4 ranks is %+v after %d executions, expected a complete search", result.Bound, result.executionCount)
+	}
+	var violation error
+	result := searchScript(t, fmt.Sprintf(source, 16), executionLimit, stripefs.DescribeRequest)
+	if !result.IsComplete && result.PreemptionCount < 1 {
+		violation = fmt.Errorf("the bound is %+v after %d executions", result.Bound, result.executionCount)
+	}
+	testutil.ExpectKnownBug(t, "each pair of consecutive winners is a class", violation)
+}
+
 func TestShortRaceOfThreeRanksNeedsFewClasses(t *testing.T) {
 	testutil.SkipLongTest(t)
 	const source = `ranks = 3
