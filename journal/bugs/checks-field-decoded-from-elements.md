@@ -9,5 +9,5 @@
 - **Fix:** a text is enumerated first if at most two of its sectors vary, or one has over 32 versions. It has a choice per byte only otherwise, or if that
   enumeration exceeds its budget. Both forms are exact.
 - **Cost:** an enumeration that overflows takes up to 0.3 s, and a quarter of that the next time. `s1-113` takes 51 core-seconds. As at 76ef93c, 0.2% of its states
-  exceed the default tally budget.
+  exceed the default tally budget; `--tally-budget 300000` counts all.
 - **Test:** `TestFieldThatIsDecodedFromItsBytesHasTheFailuresOfTheStockInterpreter`.
