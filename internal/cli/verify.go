@@ -137,21 +137,17 @@ func explainSkippedAssertion(ctx context.Context, host *machine, found report.Fi
 	if err != nil {
 		return "", err
 	}
-	var result sensitivity.Result
-	if found.Layer == string(task.Application) && sourcetext.IsRecordingOfRun(earlier) && sourcetext.IsRecordingOfRun(recorded) {
-		if result, err = sensitivity.Compare(ctx, found, earlier, recorded); err != nil {
-			return "", err
-		}
-	}
-	// A restart may read a status that the check does not.
-	comparesContents := !result.IsConclusive || finding.HasRestart(earlier) || finding.HasRestart(recorded)
-	if unused := finding.ListUnusedPaths(found, earlier, recorded, comparesContents); len(unused) > 0 {
+	if unused := finding.ListUnusedPaths(found, earlier, recorded); len(unused) > 0 {
 		return "the script no longer makes the same changes to " + strings.Join(unused, ", "), nil
 	}
-	if result.UncheckedFile != "" {
-		return "it no longer detects an outdated " + result.UncheckedFile + " at any point of the run", nil
+	if found.Layer != string(task.Application) || !sourcetext.IsRecordingOfRun(earlier) || !sourcetext.IsRecordingOfRun(recorded) {
+		return "", nil
 	}
-	return "", nil
+	file, err := sensitivity.FindUncheckedFile(ctx, found, earlier, recorded)
+	if file == "" {
+		return "", err
+	}
+	return "it no longer detects an outdated " + file + " at any point of the run", nil
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.

@@ -12,6 +12,8 @@
   `write, write, fsync` and `write, fsync, write` are then equal too.
 - **Second fix:** a removed wait among calls whose kinds already race changed no hash (`clients/gate-passes-a-removed-join-among-races`). Offsets are now ignored only if
   the command and the files that it names are equal too. An edited program is therefore `new` if its run has failed at other offsets than that of the baseline.
+- **Third fix** (the independent test of the gate at 1fd20f83): that hash omitted a script in a traced directory (`clients/removed-join-in-a-traced-directory-is-known`), and covered
+  a log outside them (`clients/log-argument-makes-a-concurrent-program-new`). It now covers each named file whose inode and modification time the command leaves unchanged, in any directory.
 - **Still open:** the same edit in a module (`clients/gate-passes-a-removed-join-in-a-module`), because the tracer does not log the untraced files that a program reads.
   Comparing offsets for every program fails for a pool, whose reruns reach other writes in each trace. And an unchanged program is `new` if its
   orderings name the lines of other threads (`clients/unchanged-concurrent-program-is-new`). Ignoring those lines would also pass a new early line.

@@ -6,6 +6,7 @@
 - **Fix:** for each call and path that the last `restart` changes in a failing pair, the job reproduces an early and a late first crash. It then makes the
   comparison of the first crashes on the trace of that restart, including the search for omitted changes.
 - **Still open:** one call that is harmless in the compared crashes, and harmful in others (`reports/one-call-of-restart-destroys-a-file-in-some-states`). A proof needs
-  the verdict of the check on the repaired state, which has no lazy form. Only the first group of ranks is compared.
-- **Cost:** a job with a failing pair explores two more restarts, and two for each further such call.
+  the verdict of the check on the repaired state, which has no lazy form.
+- **Second bug** (the independent test of the gate at 1fd20f83): only the first group of ranks was compared. Now each is (`reports/damage-of-a-later-rank-group-is-accepted`).
+- **Cost:** a job with a failing pair explores two more restarts per failing group of ranks, and two for each further such call.
 - **Test:** `reports/changed-file-is-destroyed-outside-the-witness`.

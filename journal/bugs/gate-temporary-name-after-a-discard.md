@@ -10,6 +10,12 @@
 - **Related** (the independent test of the gate at 3e5df520): since 3775b75a, a rule named the random backup to which the file was renamed later.
 - **Fix:** an index of the name changes follows the file for as long as the next name identifies it better. It goes past a name that several files leave for
   different ones. It stops at a name that exists at the end, and before one that only serves to remove files. The index takes linear time.
-- **Limit:** one run cannot tell a temporary file that remains from a new file that is rotated to random names and kept. It takes the first, so such a finding is `new`.
+- **Limit:** one run cannot tell a temporary file that remains from a new file that is rotated to random names and kept. It takes the first, so such a finding is `new`
+  (`clients/rotation-to-random-names-is-new`). That is a regression from b8e0d463, whose other choice let a rule for a remaining temporary file cover several files.
+- **Two bugs of that fix** (the independent test of the gate at 1fd20f83):
+  - A temporary name that existed before the run named each file that was removed later. The file now has the target's name if the source serves several targets,
+    or if the program continues before the removal (`clients/stale-temporary-file-makes-a-rule-cover-another-file`).
+  - A checkpoint that was removed right after its last rename kept its random name. A file that is created after its target has published an earlier one
+    now gets the target's name (`clients/removed-checkpoint-gets-a-random-name`).
 - **Cost:** a rule for a rename now names the file, and not its later backup, so it needs `accept` again.
 - **Tests:** `clients/rule-covers-a-file-after-a-discard-or-two-renames`, `clients/rule-names-a-random-backup`, `TestFinalPathIsNeitherSharedNorRandom`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"go.starlark.net/starlark"
 
@@ -64,6 +65,8 @@ type Check struct {
 	restartLoop *loopTasks
 	// getOwners returns the table for a RankGroup.
 	getOwners func() *ownership.Table
+	// interpreterCost is the sum of run.cost over all calls of runTask.
+	interpreterCost atomic.Int64
 }
 
 // New returns the check of loaded. The marks of recorded answer io.reached.
@@ -130,8 +133,12 @@ func (c *Check) runTask(context task.Context, key string) error {
 	interpreted := &run{Check: c}
 	err := c.runTaskWith(interpreted, context, key)
 	task.ChargeWork(context, interpreted.cost*nanosecondsPerCost)
+	c.interpreterCost.Add(interpreted.cost)
 	return err
 }
+
+// GetInterpreterWork returns the nanoseconds that the tasks have charged for the stock interpreter, from a count of operations.
+func (c *Check) GetInterpreterWork() int64 { return c.interpreterCost.Load() * nanosecondsPerCost }
 
 // runTaskWith runs a task, and uses interpreted if that needs the stock interpreter.
 func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) error {

@@ -133,8 +133,7 @@ func (s *search) addRestartDamage(findings []report.Finding) {
 // addSecondRestartDamage is addRestartDamage for the second crashes. For each change that the last restart makes in a failing
 // pair, it reproduces the first crash of such a pair, and the latest one that fails with the same second crash.
 func (s *search) addSecondRestartDamage(scenario *scenarioView, evaluation *secondcrash.Evaluation) {
-	if s.features == nil || len(s.result.Damage) == 0 || slices.Contains(s.listRestartRules(), assumption.None) ||
-		scenario.ranks != nil && scenario.ranks[0] != 0 {
+	if s.features == nil || len(s.result.Damage) == 0 || slices.Contains(s.listRestartRules(), assumption.None) {
 		return
 	}
 	var crashes []persistence.Set

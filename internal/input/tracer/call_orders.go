@@ -131,18 +131,23 @@ func (r *recording) formatCallOrders() string {
 	for index, hash := range hashes {
 		hashes[index] = digest.HashBytes(fmt.Appendf(nil, "%s %q", hash, kinds)).String()
 	}
-	command := hashCommand(r.request)
+	command := hashCommand(r.request, r.initialArguments)
 	for _, hash := range slices.Clone(hashes) {
 		hashes = append(hashes, report.CommandHashPrefix+digest.HashBytes([]byte(hash+command)).String())
 	}
 	return strings.Join(hashes, " ")
 }
 
-// hashCommand hashes the arguments of request without the paths of its directories. An argument that names an untraced file or
-// a program stands for its content.
-func hashCommand(request capture.Request) string {
-	var fields []string
-	for _, argument := range request.Arguments {
+// argumentFile is the regular file or the program that an argument names. status is nil if there is none.
+type argumentFile struct {
+	path   string
+	status os.FileInfo
+}
+
+// findArgumentFiles returns one element per argument of request.
+func findArgumentFiles(request capture.Request) []argumentFile {
+	files := make([]argumentFile, len(request.Arguments))
+	for index, argument := range request.Arguments {
 		filePath := argument
 		if !filepath.IsAbs(filePath) {
 			filePath = filepath.Join(request.WorkingDirectory, argument)
@@ -150,12 +155,24 @@ func hashCommand(request capture.Request) string {
 		if _, err := os.Stat(filePath); err != nil {
 			filePath, _ = exec.LookPath(argument)
 		}
+		if status, err := os.Stat(filePath); err == nil && status.Mode().IsRegular() {
+			files[index] = argumentFile{filePath, status}
+		}
+	}
+	return files
+}
+
+// hashCommand hashes the arguments of request without the paths of its directories. An argument that names a file stands for its
+// content, unless the command has written that file. initial is the result of findArgumentFiles before the command.
+func hashCommand(request capture.Request, initial []argumentFile) string {
+	var fields []string
+	for index, file := range findArgumentFiles(request) {
+		argument, earlier := request.Arguments[index], initial[index].status
 		for _, directory := range append(slices.Clone(request.Roots), request.WorkingDirectory) {
 			argument = strings.ReplaceAll(argument, directory, "")
 		}
-		realPath, _ := getRealPath(filePath)
-		if status, err := os.Stat(filePath); err == nil && status.Mode().IsRegular() && getRootedPath(realPath, request.Roots) == "" {
-			if content, err := digest.HashFile(filePath); err == nil {
+		if os.SameFile(earlier, file.status) && earlier.ModTime().Equal(file.status.ModTime()) {
+			if content, err := digest.HashFile(file.path); err == nil {
 				argument = content.String()
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/input/tracer/capture"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -94,22 +95,31 @@ func TestCallOrdersShowAMoveInAMiddleIteration(t *testing.T) {
 	}
 }
 
-func TestCommandHashCoversOnlyTheProgram(t *testing.T) {
-	hashProgram := func(code, data string) string {
+func TestCommandHashCoversInputsAndNoOutputs(t *testing.T) {
+	// The command writes output to two files. They exist before it if hasOutputs is true.
+	hashProgram := func(code, module, output string, hasOutputs bool) string {
 		directory, _ := getRealPath(t.TempDir())
-		request := capture.Request{WorkingDirectory: directory, Arguments: []string{"sh", "model.sh", "data/input", directory + "/data/output"}}
+		request := capture.Request{WorkingDirectory: directory}
 		request.Roots = []string{directory + "/data"}
-		err := errors.Join(os.Mkdir(request.Roots[0], 0o700),
-			os.WriteFile(directory+"/model.sh", []byte(code), 0o600), os.WriteFile(directory+"/data/input", []byte(data), 0o600))
-		if err != nil {
+		request.Arguments = []string{"sh", "model.sh", "data/module.sh", directory + "/data/output", "run.log"}
+		writeFile := func(name, content string) error { return os.WriteFile(directory+"/"+name, []byte(content), 0o600) }
+		err := errors.Join(os.Mkdir(request.Roots[0], 0o700), writeFile("model.sh", code), writeFile("data/module.sh", module))
+		for _, name := range []string{"data/output", "run.log"} {
+			if hasOutputs {
+				err = errors.Join(err, writeFile(name, output), os.Chtimes(directory+"/"+name, time.Unix(1, 0), time.Unix(1, 0)))
+			}
+		}
+		initial := findArgumentFiles(request)
+		if err := errors.Join(err, writeFile("data/output", output), writeFile("run.log", output)); err != nil {
 			t.Fatal(err)
 		}
-		return hashCommand(request)
+		return hashCommand(request, initial)
 	}
-	if hashProgram("wait", "old") != hashProgram("wait", "new") {
-		t.Error("the hash depends on the working directory or on a traced file")
+	expected := hashProgram("wait", "wait", "old", false)
+	if hashProgram("wait", "wait", "new", false) != expected || hashProgram("wait", "wait", "new", true) != expected {
+		t.Error("the hash depends on the working directory or on an output")
 	}
-	if hashProgram("wait", "old") == hashProgram("sleep 1", "old") {
-		t.Error("the hash does not depend on the script")
+	if hashProgram("sleep 1", "wait", "old", false) == expected || hashProgram("wait", "sleep 1", "old", false) == expected {
+		t.Error("the hash does not depend on an untraced and a traced script")
 	}
 }

@@ -76,6 +76,8 @@ type recording struct {
 	callOrders string
 	// overtakenKinds has the result of formatCallKind for each held step that another task has overtaken.
 	overtakenKinds []string
+	// initialArguments is the result of findArgumentFiles before the baseline.
+	initialArguments []argumentFile
 }
 
 // Record runs the command and returns the executions of its trace, which have no checker yet. It returns an error if
@@ -145,6 +147,7 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 	if r.setup, err = takeSnapshot(r.request.Roots, r.Exclusions, os.ReadFile); err != nil {
 		return err
 	}
+	r.initialArguments = findArgumentFiles(r.request)
 	baseline, err := r.runBaseline(ctx, r.Options)
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ type nameUse struct {
 	changes []nameChange
 	// isInitial is whether the path exists before the run.
 	isInitial bool
+	// publications has the ascending events that rename or link a file to the path, which keeps it while the program writes or prints.
+	publications []int32
 	// sources and targets have the stable patterns of the paths from and to which the run renames or links its files.
 	sources, targets map[string]bool
 }
@@ -93,8 +95,13 @@ func newNameHistory(t *trace.Trace) *nameHistory {
 		addEvent(int32(index), &t.Events[index])
 	}
 	slices.Sort(h.progressEvents)
-	for _, use := range h.uses {
+	for name, use := range h.uses {
 		slices.SortStableFunc(use.changes, func(a, b nameChange) int { return cmp.Compare(a.event, b.event) })
+		for index, next := range use.changes[1:] {
+			if change := use.changes[index]; change.source != "" && change.target == name.path && h.hasProgress(change.event, next.event) {
+				use.publications = append(use.publications, change.event)
+			}
+		}
 	}
 	return h
 }
@@ -150,12 +157,17 @@ func (h *nameHistory) leavesTemporaryName(process int32, change nameChange, isFi
 	source, target := h.uses[scopedName{process, change.source}], h.uses[scopedName{process, change.target}]
 	isKept, isScratch := target.existsAtEnd(change.target), !source.isInitial && len(source.sources) == 0
 	replacesInitialFile, isShared := isKept && target.isInitial, len(source.targets) > 1
+	isNextVersion := isScratch && len(target.publications) > 0 && target.publications[0] < source.changes[0].event
 	switch next := target.findNextChange(change.event); {
-	case len(target.sources) > 1 && next.source != "" && next.target == "" && !h.hasProgress(change.event, next.event):
+	case len(target.sources) > 1 && next.source != "" && next.target == "" && !h.hasProgress(change.event, next.event) && !isNextVersion:
 		return false // The target only serves to remove files.
 	case source.existsAtEnd(change.source): // The target is a backup, unless the source is a temporary file that remains.
 		return isKept && isShared && (isScratch || replacesInitialFile) || isScratch && replacesInitialFile
 	case !isScratch && target.changes[len(target.changes)-1].target == "": // The file is removed through the target.
+		if isFirst && len(source.sources) == 0 && source.changes[len(source.changes)-1].target != "" {
+			// The source may be a temporary file that an earlier run has left.
+			return isShared || len(target.sources) == 1 && len(target.publications) > 0
+		}
 		return isShared && !source.isInitial
 	}
 	return isFirst || isShared || replacesInitialFile && !source.isInitial

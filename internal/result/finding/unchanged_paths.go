@@ -65,9 +65,9 @@ func collectPathUses(t *trace.Trace) map[string]*pathUse {
 }
 
 // listUnchangedPaths returns the paths of both traces that the check or restart of current may look for, and that miss a
-// change of the run of earlier: the run of current leaves them alone. With comparesContents, it may also end with other bytes
-// in them, or no longer write a literal of those functions to them.
-func listUnchangedPaths(earlier, current *trace.Trace, comparesContents bool) (unchanged []string) {
+// change of the run of earlier: the run of current leaves them alone, ends with other bytes in them, or no longer writes a literal
+// of those functions to them.
+func listUnchangedPaths(earlier, current *trace.Trace) (unchanged []string) {
 	matcher, earlierUses, currentUses := newNameMatcher(current.Workload), collectPathUses(earlier), collectPathUses(current)
 	var newNames []string
 	for filePath := range currentUses {
@@ -80,7 +80,7 @@ func listUnchangedPaths(earlier, current *trace.Trace, comparesContents bool) (u
 		if actual == nil || !expected.isChanged || !matcher.canLookFor(filePath, newNames) {
 			continue
 		}
-		if actual.isChanged && (!comparesContents || slices.EqualFunc(sortWrites(expected.writes), sortWrites(actual.writes), bytes.Equal)) {
+		if actual.isChanged && slices.EqualFunc(sortWrites(expected.writes), sortWrites(actual.writes), bytes.Equal) {
 			continue // The order of racing ranks can decide the final bytes.
 		}
 		endsDifferently := expected.finalID != 0 && actual.finalID != 0 &&

@@ -11,9 +11,9 @@ import (
 )
 
 // ListUnusedPaths returns the paths through which the check of current can miss found, a finding of earlier, because it
-// skips a file that the script no longer produces. With comparesContents, that includes a file that gets other data.
-func ListUnusedPaths(found report.Finding, earlier, current *trace.Trace, comparesContents bool) []string {
-	vanished, unchanged := listVanishedPaths(earlier, current), listUnchangedPaths(earlier, current, comparesContents)
+// skips a file that the script no longer produces.
+func ListUnusedPaths(found report.Finding, earlier, current *trace.Trace) []string {
+	vanished, unchanged := listVanishedPaths(earlier, current), listUnchangedPaths(earlier, current)
 	unchanged = slices.DeleteFunc(unchanged, func(file string) bool { return slices.Contains(found.Files, file) })
 	// If all damaged files have vanished, the damage is gone unless a new path has replaced one of them.
 	if !slices.ContainsFunc(found.Files, func(file string) bool { return !slices.Contains(vanished, file) }) {

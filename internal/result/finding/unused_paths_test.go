@@ -81,7 +81,7 @@ func TestUnusedPathsAreThoseThatTheCheckCanLookFor(t *testing.T) {
 		{`io.exists("/out/done")`, "mkdir /out, create /out/done", "setup mkdir /out, create /out/done", ""},
 	} {
 		earlier, current := buildNamespaceTrace(test.earlier, test.condition), buildNamespaceTrace(test.current, test.condition)
-		if actual := strings.Join(ListUnusedPaths(report.Finding{}, earlier, current, true), " "); actual != test.expected {
+		if actual := strings.Join(ListUnusedPaths(report.Finding{}, earlier, current), " "); actual != test.expected {
 			t.Errorf("%s, after %q instead of %q: the paths are %q, expected %q", test.condition, test.current, test.earlier, actual, test.expected)
 		}
 	}
@@ -93,7 +93,7 @@ func TestVanishedFilesOfAFindingAreUnusedOnlyIfReplaced(t *testing.T) {
 	for calls, expected := range map[string]string{
 		"create /done": "", "setup create /data, create /done": "", "create /copy, create /done": "/data", "setup create /other": "/data /done",
 	} {
-		if actual := strings.Join(ListUnusedPaths(found, earlier, buildNamespaceTrace(calls, condition), true), " "); actual != expected {
+		if actual := strings.Join(ListUnusedPaths(found, earlier, buildNamespaceTrace(calls, condition)), " "); actual != expected {
 			t.Errorf("after %q, the paths are %q, expected %q", calls, actual, expected)
 		}
 	}

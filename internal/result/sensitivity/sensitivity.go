@@ -6,7 +6,9 @@
 package sensitivity
 
 import (
+	"cmp"
 	"context"
+	"path"
 	"slices"
 	"strings"
 
@@ -19,21 +21,16 @@ import (
 )
 
 const (
-	// fileLimit and versionLimit bound the files, and the versions of each, that Compare tries.
+	// fileLimit and versionLimit bound the files, and the versions of each, that FindUncheckedFile tries.
 	fileLimit, versionLimit = 8, 16
-	// byteBudget bounds the runs of the check on the earlier script. Each counts as all data of the script, and as callCost per call.
+	// byteBudget bounds the runs of the check on the earlier script. Each counts as all data of the script, as callCost per call,
+	// and as one byte per estimated nanosecond of the interpreter.
 	byteBudget, callCost = 8 << 30, 4096
+	// workLimit is the work on both scripts, in that unit, after which no further version is tried.
+	workLimit = 2 * byteBudget
 	// readLimit is the length above which a read has no result.
 	readLimit = 1 << 30
 )
-
-// Result is that of Compare.
-type Result struct {
-	// UncheckedFile is empty, or a file whose damage the assertion no longer detects.
-	UncheckedFile string
-	// IsConclusive is whether every version was tried in every state, and some version of each file has broken the assertion.
-	IsConclusive bool
-}
 
 // version is a content of a path, which the run changes with the call at index end.
 type version struct {
@@ -51,6 +48,9 @@ type run struct {
 	files     *state
 	phases    []task.Phase
 	isPassing map[int]bool
+	check     *check.Check
+	// runCount counts the calls of runCheck, each of which costs stateCost besides the interpreter.
+	runCount, stateCost int64
 }
 
 func newRun(loaded *script.Script, recorded *trace.Trace) (*run, error) {
@@ -58,28 +58,35 @@ func newRun(loaded *script.Script, recorded *trace.Trace) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{recorded: recorded, callCounts: []int{0}, files: &state{}, isPassing: map[int]bool{}}
+	r := &run{recorded: recorded, callCounts: []int{0}, files: &state{}, isPassing: map[int]bool{}, stateCost: 1}
 	for index := range recorded.Calls {
+		r.stateCost += int64(callCost + len(recorded.Calls[index].Data))
 		if call := &recorded.Calls[index]; call.Begin == trace.None {
 			r.callCounts[0] = index + 1
 		} else if finding.HasEffect(call) {
 			r.callCounts = append(r.callCounts, index+1)
 		}
 	}
-	r.phases = check.New(loaded, indexed, r.files).GetPhases()
+	r.check = check.New(loaded, indexed, r.files)
+	r.phases = r.check.GetPhases()
 	return r, nil
 }
 
-// runCheck returns the failures of the state with callCount, in which damaged replaces its file unless it is nil.
-func (r *run) runCheck(callCount int, damaged *version) ([]task.Failure, []task.LimitError) {
-	if *r.files = buildState(r.recorded.Calls[:callCount]); damaged != nil {
-		r.files.nodes[damaged.path] = damaged.content
+// measureWork returns the work of all calls of runCheck, in the unit of byteBudget.
+func (r *run) measureWork() int64 { return r.runCount*r.stateCost + r.check.GetInterpreterWork() }
+
+// runCheck returns the failures of the state with callCount, in which each of damaged replaces its file.
+func (r *run) runCheck(callCount int, damaged []version) ([]task.Failure, []task.LimitError) {
+	r.runCount++
+	*r.files = buildState(r.recorded.Calls[:callCount])
+	for _, file := range damaged {
+		r.files.nodes[file.path] = file.content
 	}
 	return task.RunProgram(task.Program{Oracle: r.phases}, nil, func(event int32) bool { return int(r.recorded.Events[event].Call) < callCount })
 }
 
 // findBreakingState returns the index of the first of callCounts that passes, and fails at source with damaged, or -1.
-func (r *run) findBreakingState(callCounts []int, damaged *version, source string) int {
+func (r *run) findBreakingState(callCounts []int, damaged []version, source string) int {
 	return slices.IndexFunc(callCounts, func(callCount int) bool {
 		failures, _ := r.runCheck(callCount, damaged)
 		if !slices.ContainsFunc(failures, func(failure task.Failure) bool { return getSource(failure.Message) == source }) {
@@ -133,46 +140,73 @@ func selectEvenly[T any](values []T, limit int) (selected []T) {
 	return selected
 }
 
-// Compare tests current for found, a finding of earlier. Both are recordings of scripts with the same check. It runs no restart,
-// and so uses only the states that pass without one.
-func Compare(ctx context.Context, found report.Finding, earlier, current *trace.Trace) (result Result, err error) {
+// listRewrittenFiles returns the files that are being rewritten in the state with callCount: they are empty or removed there,
+// and have data at the end of the run.
+func (r *run) listRewrittenFiles(callCount int) (rewritten []version) {
+	hasData := func(file *node) bool {
+		if file == nil {
+			return false
+		}
+		size, _ := file.GetSize(nil)
+		return size > 0
+	}
+	calls, hasExisted := r.recorded.Calls[:callCount], map[string]bool{}
+	for index := range calls {
+		if call := &calls[index]; call.Name == "create" || call.Name == "rename" {
+			hasExisted[path.Clean(cmp.Or(call.NewPath, call.Path))] = true
+		}
+	}
+	nodes := buildState(calls).nodes
+	for filePath, final := range buildState(r.recorded.Calls).nodes {
+		if hasExisted[filePath] && hasData(final) && !hasData(nodes[filePath]) {
+			rewritten = append(rewritten, version{path: filePath, content: nodes[filePath]})
+		}
+	}
+	return rewritten
+}
+
+// FindUncheckedFile returns "", or a file of found, a finding of earlier, whose damage the assertion no longer detects in current.
+// Both are recordings of scripts with the same check. It runs no restart, and so uses only the states that pass without one.
+// The result "" proves nothing: the assertion may detect the damage at another point of the run than before.
+func FindUncheckedFile(ctx context.Context, found report.Finding, earlier, current *trace.Trace) (string, error) {
 	loaded, err := script.Load(ctx, earlier.Workload) // The message of found has its lines.
 	if err != nil {
-		return result, err
+		return "", err
 	}
 	expected, err := newRun(loaded, earlier)
 	if err != nil {
-		return result, err
+		return "", err
 	}
 	actual, err := newRun(loaded, current)
 	if err != nil {
-		return result, err
+		return "", err
 	}
-	files, source, cost := selectEvenly(found.Files, fileLimit), getSource(found.Message), 1
-	for index := range earlier.Calls {
-		cost += callCost + len(earlier.Calls[index].Data)
-	}
-	result.IsConclusive = len(files) > 0 && len(files) == len(found.Files)
+	expected.runCheck(len(earlier.Calls), nil)
+	files, source, cost := selectEvenly(found.Files, fileLimit), getSource(found.Message), expected.measureWork()
 	for _, file := range files {
-		all, isDetected := expected.listVersions(file), false
-		versions := selectEvenly(all, versionLimit)
+		versions := selectEvenly(expected.listVersions(file), versionLimit)
 		for _, damaged := range versions {
+			if err := ctx.Err(); err != nil || expected.measureWork()+actual.measureWork() > workLimit {
+				return "", err
+			}
 			start, _ := slices.BinarySearch(expected.callCounts, damaged.end+1)
-			states := selectEvenly(expected.callCounts[start:], max(2, byteBudget/cost/len(files)/len(versions)))
-			index := expected.findBreakingState(states, &damaged, source)
-			if err := ctx.Err(); err != nil {
-				return result, err
-			} else if index < 0 {
-				result.IsConclusive = result.IsConclusive && len(states) == len(expected.callCounts)-start
+			states := selectEvenly(expected.callCounts[start:], max(2, int(byteBudget/cost)/len(files)/len(versions)))
+			index := expected.findBreakingState(states, []version{damaged}, source)
+			if index < 0 {
 				continue
 			}
 			// The state at the same fraction of the current run is the likeliest.
 			start, _ = slices.BinarySearch(actual.callCounts, states[index]*len(current.Calls)/len(earlier.Calls))
-			if isDetected = true; actual.findBreakingState(slices.Concat(actual.callCounts[start:], actual.callCounts[:start]), &damaged, source) < 0 {
-				return Result{UncheckedFile: file}, nil
+			candidates := slices.Concat(actual.callCounts[start:], actual.callCounts[:start])
+			if actual.findBreakingState(candidates, []version{damaged}, source) >= 0 {
+				continue
+			}
+			// The check may read a backup only while another file is being rewritten, and a fix may make that atomic.
+			rewritten := expected.listRewrittenFiles(states[index])
+			if len(rewritten) == 0 || actual.findBreakingState(candidates, append(rewritten, damaged), source) < 0 {
+				return file, nil
 			}
 		}
-		result.IsConclusive = result.IsConclusive && isDetected && len(versions) == len(all)
 	}
-	return result, nil
+	return "", nil
 }
