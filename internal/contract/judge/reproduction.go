@@ -56,7 +56,7 @@ func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err 
 	e.EvaluationWork += MeasureRecording(recorded)
 	known := e.getKnowledge()
 	causeCount := len(known.Causes)
-	isExplored, err := e.addCauses(recorded, e.item.Ranks)
+	isExplored, err := e.addCauses(recorded, e.item.Ranks, executionRunBudget)
 	if hasNewCause = len(known.Causes) > causeCount; hasNewCause {
 		e.retainExecution(plan)
 	} else if !isExplored && !known.HasUndecidedExecution {
@@ -82,12 +82,18 @@ func (e *evaluation) exploreFirstExecution() error {
 		return nil
 	}
 	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
-	_, err := e.addCauses(e.selector.GetFirst(), nil)
+	causeCount := len(known.Causes)
+	isExplored, err := e.addCauses(e.selector.GetFirst(), nil, executionRunBudget)
+	if !isExplored && err == nil && len(known.Causes) == causeCount {
+		// With the budget of the job's own exploration, the lazy evaluator can finish what it has left to the stock interpreter.
+		_, err = e.addCauses(e.selector.GetFirst(), nil, explore.DefaultRunBudget)
+	}
 	return err
 }
 
 // addCauses explores the first crashes of recorded, or its pairs for ranks, above the file system's layer.
-func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int) (isExplored bool, err error) {
+// runBudget is that of the first crashes in a job with the default one.
+func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int64) (isExplored bool, err error) {
 	g, program, err := e.selector.oracle.openExecution(recorded)
 	if err != nil {
 		return false, err
@@ -120,7 +126,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int) (isExplored b
 	result, err := explore.FindClasses(
 		table,
 		program,
-		explore.Options{RunBudget: factor * executionRunBudget, WorkLimit: factor * executionWorkLimit},
+		explore.Options{RunBudget: factor * runBudget, WorkLimit: factor * executionWorkLimit},
 	)
 	if err != nil && !errors.Is(err, explore.ErrWorkLimit) {
 		e.addLimit(task.LimitError{Reason: err.Error()})

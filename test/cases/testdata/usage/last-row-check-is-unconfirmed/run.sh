@@ -1,6 +1,5 @@
 #!/bin/sh
 # Bug: A check of the last row of a 3 KB text file is slow, and reports its own finding as unconfirmed
-# known-bug
 # Exits with 1 while the bug shows, with 0 if crashcut is right, and with 2 if the set-up or the control fails.
 input_directory=$(cd "$(dirname "$0")" && pwd) || exit 2
 work_directory=$(mktemp -d) || exit 2
