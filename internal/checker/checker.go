@@ -61,6 +61,8 @@ var checkerEnvironment = []string{
 type Runner struct {
 	// Timeout limits each run.
 	Timeout time.Duration
+	// observationDeadline is zero, or the time after which observeStates begins no further run.
+	observationDeadline time.Time
 	// HasWidenedReads is observer.Run.HasWidenedReads for the last image. NeedsExactReads prevents it.
 	HasWidenedReads, NeedsExactReads bool
 	// IgnoresAccesses is that of observer.Request.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/checker/observer"
@@ -25,6 +26,10 @@ import (
 const (
 	// The comparison runs on up to defaultStateCount states, or extendedStateCount for a script that names one of the variables.
 	defaultStateCount, extendedStateCount = 24, 256
+	// A slow checker gets fewer: the damaged states on which it begins to run within the corresponding duration.
+	defaultSampleDuration, extendedSampleDuration = 10 * time.Second, time.Minute
+	// A damaged state is left out if its run takes minSampleTimeout, plus sampleTimeoutFactor times as long as those on the uncrashed states.
+	minSampleTimeout, sampleTimeoutFactor = 5 * time.Second, 4
 	// maxReadablePathCount bounds the hidden directories that the comparison lets the checker read, as --sandbox-read will.
 	maxReadablePathCount = 32
 	// confirmationCount is the number of further runs, in each environment, that must repeat a difference.
@@ -58,18 +63,23 @@ func DescribeVariables(ctx context.Context, g *persistence.Graph, damagedStates 
 	ownVariables := slices.Concat(c.launcher.NewCommand(ctx, sandbox.OwnProgramPath).Env, checkerEnvironment, []string{"PYTHONPATH="})
 	missing := slices.DeleteFunc(slices.Clone(environment), func(variable string) bool {
 		name, _, hasValue := strings.Cut(variable, "=")
-		return !hasValue || hasVariable(ownVariables, name)
+		// Libraries need the values of checkerEnvironment, but a script that names such a variable expects the user's.
+		isOverridden := hasVariable(checkerEnvironment, name) && !slices.Contains(checkerEnvironment, variable) && c.isNamed(variable)
+		return !hasValue || hasVariable(ownVariables, name) && !isOverridden
 	})
-	states, maxStateCount := c.template.Reference.listUncrashedStates(), defaultStateCount
+	maxStateCount, sampleDuration := defaultStateCount, defaultSampleDuration
 	if slices.ContainsFunc(missing, c.isNamed) {
-		maxStateCount = extendedStateCount
+		maxStateCount, sampleDuration = extendedStateCount, extendedSampleDuration
 	}
+	states := c.template.Reference.listUncrashedStates()
+	uncrashedCount := len(states)
 	for state := range damagedStates {
 		if states = append(states, state); len(states) == maxStateCount {
 			break
 		}
 	}
-	effective, untested := c.classifyVariables(states, missing)
+	states, expected := c.observeSample(states[:uncrashedCount], states[uncrashedCount:], sampleDuration)
+	effective, untested := c.classifyVariables(states, expected, missing)
 	entries := invocation.DecodeList(g.Trace.Workload.Files[SurroundingsFile])
 	for _, variable := range slices.Sorted(slices.Values(slices.Concat(effective, untested))) {
 		if name, _, _ := strings.Cut(variable, "="); slices.Contains(effective, variable) {
@@ -86,9 +96,31 @@ func (c *environmentComparison) isNamed(variable string) bool {
 	return readsVariable(c.template.Reference.Graph.Trace.Checker, name, value)
 }
 
-// classifyVariables returns those of variables that change the observations on one of states, and those for which that is unknown.
-func (c *environmentComparison) classifyVariables(states []persistence.Set, variables []string) (effective, untested []string) {
-	expected := c.observeStates(states, nil)
+// observeSample returns the states of the comparison, and the runs on them without variables. These end at an error on an uncrashed state.
+// A damaged state with an error is left out: it may be unreachable, and otherwise gives no verdict anyway.
+func (c *environmentComparison) observeSample(uncrashed, damaged []persistence.Set, duration time.Duration) ([]persistence.Set, []runObservations) {
+	startTime := time.Now()
+	states, runs := slices.Clone(uncrashed), c.observeStates(uncrashed, nil)
+	if runs[len(runs)-1].hasError() {
+		return states, runs
+	}
+	c.template.Timeout = min(minSampleTimeout+sampleTimeoutFactor*time.Since(startTime), DefaultTimeout)
+	c.template.observationDeadline = time.Now().Add(duration)
+	for len(damaged) > 0 && time.Now().Before(c.template.observationDeadline) {
+		results := c.observeStates(damaged, nil)
+		for index, run := range results {
+			if !run.hasError() {
+				states, runs = append(states, damaged[index]), append(runs, run)
+			}
+		}
+		damaged = damaged[len(results):]
+	}
+	c.template.Timeout, c.template.observationDeadline = DefaultTimeout, time.Time{}
+	return states, runs
+}
+
+// classifyVariables returns those of variables that change the expected observations on one of states, and those for which that is unknown.
+func (c *environmentComparison) classifyVariables(states []persistence.Set, expected []runObservations, variables []string) (effective, untested []string) {
 	isConclusive := slices.ContainsFunc(expected, runObservations.hasPassed)
 	if last := len(expected) - 1; expected[last].hasError() {
 		states, isConclusive = states[:last], false
@@ -134,7 +166,10 @@ func (c *environmentComparison) findCause(state persistence.Set, variables []str
 		return c.observeStates([]persistence.Set{state}, variables[:count])[0]
 	}
 	differences := slices.Concat(slices.Collect(maps.Keys(expected.items)), slices.Collect(maps.Keys(actual.items)))
-	differences = slices.DeleteFunc(differences, func(item observation) bool { return expected.items[item] == actual.items[item] })
+	differences = slices.DeleteFunc(differences, func(item observation) bool {
+		// A checker that reads more files without the variables cannot miss damage for that reason.
+		return expected.items[item] == actual.items[item] || expected.items[item] && item.isAccess()
+	})
 	for count := 0; count < confirmationCount && len(differences) > 0; count++ {
 		without, with := observePrefix(0), observePrefix(len(variables))
 		differences = slices.DeleteFunc(differences, func(item observation) bool {

@@ -97,7 +97,8 @@ func (r *Runner) installSurroundings() error {
 		return nil
 	}
 	for _, entry := range invocation.DecodeList(encoded) {
-		if name, isEffective := strings.CutPrefix(entry, effectivePrefix); isEffective && !hasVariable(r.server.Env, name) {
+		name, isEffective := strings.CutPrefix(entry, effectivePrefix)
+		if isEffective && (!hasVariable(r.server.Env, name) || hasVariable(checkerEnvironment, name)) {
 			r.effectiveVariable = name
 		}
 		if name, isUntested := strings.CutPrefix(entry, untestedPrefix); isUntested && !hasVariable(r.server.Env, name) {

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/sandbox"
@@ -60,6 +61,8 @@ type observation struct {
 	failedSearch string
 }
 
+func (o observation) isAccess() bool { return o == observation{access: o.access} }
+
 // runObservations describes a run on one state. The accesses of a failed run are no items, because they cannot hide damage.
 type runObservations struct {
 	items       map[observation]bool
@@ -84,7 +87,10 @@ func (r *Runner) observeStates(states []persistence.Set, variables ...string) (r
 	}()
 	runner.Reference, runner.Timeout = r.Reference, r.Timeout
 	fileNames := r.Reference.listFileNames()
-	for _, state := range states {
+	for index, state := range states {
+		if index > 0 && !r.observationDeadline.IsZero() && time.Now().After(r.observationDeadline) {
+			break
+		}
 		files, output := r.Reference.buildImage(state)
 		if files == nil {
 			results = append(results, runObservations{})

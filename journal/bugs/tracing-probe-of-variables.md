@@ -27,3 +27,17 @@ The probe with the value `1` passed a checker that has `NAME=` anywhere, acts on
 - **Format:** the list of surroundings has the new entries `!NAME`.
 - **Test:** `TestCheckerHasNoVerdictOnlyWithoutAVariableThatItNeeds`, and the cases `tracing/checker-passes-without-*`.
 - **Still open:** `tracing/variable-matters-only-outside-the-sample`. Comparing each run of `check` would need the values on the workers.
+
+## The comparison refused correct checkers
+
+- **Found by:** the independent test of the tracer at 7a74626a. The first three are regressions of 4db698d0.
+
+| symptom | cause | fix | case in `tracing/` |
+|---|---|---|---|
+| `ERROR` with `GIT_OPTIONAL_LOCKS=0` and `git status` | an access that only the run without the variable makes counted as a need | only an additional access with the variable counts | `variable-that-saves-accesses-is-an-error` |
+| `ERROR` for a checker that cannot run on an unreachable state | that error made the comparison inconclusive, and `check` tried the value `1` | such a damaged state is left out. The probe uses only the uncrashed states, so it would add nothing | `unreachable-state-reverts-to-the-probe` |
+| `trace` took minutes for a slow or looping checker | only the number of states was bounded | the sample ends after 10 s, or 60 s if a script names a variable. Its timeout follows from the uncrashed runs | none, because it would measure time |
+| a checker that reads `$OMP_NUM_THREADS` files passed a broken program | the variables that the sandbox sets were not compared | those of `checkerEnvironment` are, if a script names them | `overridden-variable-is-not-compared` |
+
+- **Cost:** the sample of a slow checker is smaller, and depends on the machine's speed.
+- **Still open:** `PATH`, `PYTHONPATH`, `HOME`, `TMPDIR` and `LANG`, and the numbers of threads for a compiled checker.
