@@ -1,7 +1,9 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/input/tracer/capture"
@@ -94,7 +96,7 @@ func (t *orderingTest) holdPastLongTimeouts(ctx context.Context, reservedRerunCo
 	return err
 }
 
-// runSleepPlans holds t.sleepSteps again, while the sleeps of the other tasks end at once. Such a hold is costly, and a task
+// runSleepPlans holds t.sleepSteps again, past the sleeps of the other tasks. Such a hold is costly, and a task
 // that waits for a step also waits for those before it, so the last step of a sequence stands for the others unless it is overtaken.
 func (t *orderingTest) runSleepPlans(ctx context.Context) error {
 	var sequences [][]int
@@ -106,7 +108,9 @@ func (t *orderingTest) runSleepPlans(ctx context.Context) error {
 			sequences, lastSteps = append(sequences, []int{index}), append(lastSteps, index)
 		}
 	}
-	pending, err := t.holdPastTimeouts(ctx, lastSteps, capture.Plan{SkipsSleeps: true})
+	pending, probedHolds := t.probeSleeps(ctx, lastSteps)
+	unconfirmed, err := t.holdPastTimeouts(ctx, slices.Collect(maps.Keys(probedHolds)), capture.Plan{ProbedHolds: probedHolds})
+	pending, err = append(pending, unconfirmed...), cmp.Or(err, ctx.Err())
 	t.sleepSteps = nil
 	for position, sequence := range sequences {
 		if slices.Contains(pending, lastSteps[position]) {
@@ -118,6 +122,35 @@ func (t *orderingTest) runSleepPlans(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// probeSleeps holds stepIndexes in one round of reruns that skip sleeps, and judges none of these. It returns the steps that it has not
+// held, and the holds that need a rerun with real sleeps.
+func (t *orderingTest) probeSleeps(ctx context.Context, stepIndexes []int) (pending []int, probedHolds map[int]capture.Hold) {
+	pending, probedHolds = slices.Clone(stepIndexes), map[int]capture.Hold{}
+	plans := t.distributeSteps(stepIndexes, 1)
+	for index := range plans {
+		plans[index].SkipsSleeps = true
+	}
+	for _, log := range t.repeatInParallel(ctx, plans) {
+		t.rerunCount++
+		pending = t.dropUnreachedStarts(pending, log)
+		for _, hold := range log.Holds {
+			pending = slices.DeleteFunc(pending, func(index int) bool { return index == hold.StepIndex })
+			if t.needsEarlierHolds[hold.StepIndex] = hold.ReorderedCount > 0 || hold.IsAbandoned; t.needsEarlierHolds[hold.StepIndex] {
+				probedHolds[hold.StepIndex] = hold
+			}
+		}
+	}
+	return pending, probedHolds
+}
+
+// dropUnreachedStarts returns pending without log.UnreachedStarts, which then stand for no other step.
+func (t *orderingTest) dropUnreachedStarts(pending []int, log *capture.Log) []int {
+	for _, index := range log.UnreachedStarts {
+		t.needsEarlierHolds[index] = true
+	}
+	return slices.DeleteFunc(pending, func(index int) bool { return slices.Contains(log.UnreachedStarts, index) })
 }
 
 // isSequential reports whether steps[last], and each change and mark since steps[first], belongs to the task of that or to one that
@@ -161,10 +194,7 @@ func (t *orderingTest) holdPastTimeouts(ctx context.Context, stepIndexes []int, 
 		if err != nil {
 			return nil, err
 		}
-		pending = slices.DeleteFunc(pending, func(index int) bool { return slices.Contains(log.UnreachedStarts, index) })
-		for _, index := range log.UnreachedStarts {
-			t.needsEarlierHolds[index] = true
-		}
+		pending = t.dropUnreachedStarts(pending, log)
 		for _, hold := range log.Holds {
 			t.needsEarlierHolds[hold.StepIndex] = hasDiverged || hold.ReorderedCount > 0
 			isPending := template.AwaitsTimeouts && hold.HasPendingTimeout

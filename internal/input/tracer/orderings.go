@@ -95,7 +95,7 @@ func (t *orderingTest) formatBound() string {
 // furtherSchedules is the ScheduleCoverage.Kind that counts the reruns of runLastPlans.
 const furtherSchedules = "further_schedules"
 
-// runLastPlans skips sleeps and holds further reads. How many of those reruns a program needs depends on its timing, so they
+// runLastPlans outlasts sleeps and holds further reads. How many of those reruns a program needs depends on its timing, so they
 // change neither the bound nor the overtaken kinds, by which a baseline recognizes an unchanged program.
 func (t *orderingTest) runLastPlans(ctx context.Context) error {
 	previousRerunCount, overtakenKinds := t.rerunCount, slices.Clone(t.overtakenKinds)
@@ -106,7 +106,7 @@ func (t *orderingTest) runLastPlans(ctx context.Context) error {
 		}
 	}
 	if t.overtakenKinds = overtakenKinds; t.rerunCount > previousRerunCount {
-		const text = "further tested schedules, with skipped sleeps or other held reads"
+		const text = "further tested schedules, with holds past sleeps or other held reads"
 		t.coverage = append(t.coverage, sdktrace.ScheduleCoverage{Kind: furtherSchedules, Text: text, Count: t.rerunCount - previousRerunCount})
 	}
 	return nil

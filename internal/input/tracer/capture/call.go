@@ -36,8 +36,9 @@ type call struct {
 	handleResult func(result int64)
 	// isPlainOpen marks an open with O_CREAT of a file that exists.
 	isPlainOpen bool
-	// isSleep marks a sleep that the start of a hold ends, and isInterrupted one that it has ended.
-	isSleep, isInterrupted bool
+	// sleepDuration is positive for a sleep that the start of a hold ends. isInterrupted marks one that it has ended.
+	sleepDuration time.Duration
+	isInterrupted bool
 	// readOperand is nil, or the traced file that the call reads or looks up.
 	readOperand *operand
 	// ignoresAccessErrors is set while the operand of a read is resolved.

@@ -67,7 +67,10 @@ type Plan struct {
 	// AwaitsLongTimeouts also includes those of Hold.HasLongTimeout.
 	AwaitsTimeouts, AwaitsLongTimeouts bool
 	// SkipsSleeps ends the sleeps of all tasks at once during each hold, so that a watchdog or a limited number of polls expires.
+	// The clocks do not advance, so no delay can produce such a run, and it must not be judged.
 	SkipsSleeps bool
+	// ProbedHolds holds results of SkipsSleeps by their StepIndex. Each hold lasts until real sleeps have had the same effect.
+	ProbedHolds map[int]Hold
 	// IsUnowned holds the reads that their own task has not made in an earlier rerun. Only these can be held in another task,
 	// which may belong to the same pool, but may as well be polling.
 	IsUnowned map[int]bool
@@ -131,6 +134,10 @@ type Hold struct {
 	HasLongTimeout bool
 	// HasSleep is whether a task was asleep at its end, or has begun a sleep since the last step that has overtaken it.
 	HasSleep bool
+	// SkippedTime is the sum of the sleeps that Plan.SkipsSleeps has ended in all tasks, and Duration the time that the hold has taken.
+	SkippedTime, Duration time.Duration
+	// IsAbandoned is whether the held task was killed, or the others have made changes or marks without a match and then blocked.
+	IsAbandoned bool
 }
 
 // FileKey identifies an inode of the kernel. A new file can have the key of a deleted one.

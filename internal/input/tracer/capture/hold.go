@@ -42,9 +42,12 @@ type holder struct {
 	// at which those expire, and extensionTime the sum of such waits in this rerun.
 	isExtended                 bool
 	timeoutsEnd, extensionTime time.Duration
-	// skippedSleepCount counts the skipped sleeps of the current hold, and surplusStepCount the changes and marks without a match
-	// during all holds under Plan.SkipsSleeps.
-	skippedSleepCount, surplusStepCount int
+	// skippedSleepCounts counts the skipped sleeps of each task during the current hold.
+	skippedSleepCounts map[*task]int
+	// surplusStepCount counts the changes and marks without a match during all holds under Plan.SkipsSleeps.
+	surplusStepCount int
+	// probeEndTime is zero, or the time at which a run with skipped sleeps ends unless it is in another hold.
+	probeEndTime time.Time
 }
 
 // admitCall reports whether c may execute now. Otherwise c becomes h.heldCall.
@@ -54,6 +57,12 @@ func (h *holder) admitCall(c *call) bool {
 		index = h.matchOutput(c.task.name, c.task.outputLength)
 	} else {
 		index = h.matchStep(c.step)
+	}
+	if index != trace.None && h.SkipsSleeps && h.heldCall != nil && c.step.Op != trace.Mark &&
+		h.baseline[index].Task != c.step.Task && h.baseline[index].Path != c.step.Path {
+		// This may be the file of a heartbeat, for which no rerun needs to wait.
+		h.isMatched[index] = false
+		index = trace.None
 	}
 	if index == trace.None {
 		if h.SkipsSleeps && h.heldCall != nil && c.step.Op != StartOp && !c.isPlainOpen {
@@ -69,8 +78,8 @@ func (h *holder) admitCall(c *call) bool {
 	if isLate := h.lastReorderedIndex > index; isPlanned && h.heldCall == nil && (!isLate || !h.IsStrict) {
 		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index, IsLate: isLate}, true
 		h.hasEndTime, h.isExtended, h.timeoutsEnd, h.startTime = false, false, 0, h.clock.time
-		h.skippedSleepCount = 0
-		interruptSleeps(c.tasks)
+		h.skippedSleepCounts = map[*task]int{}
+		h.interruptSleeps(c.tasks)
 	}
 	return h.heldCall != c
 }
@@ -96,7 +105,7 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 			return false
 		}
 	}
-	if h.skippedSleepCount > maxSkippedSleepCount {
+	if len(h.skippedSleepCounts) > maxSkippedSleepCount {
 		return true // An earlier rerun has waited for the real sleeps.
 	}
 	if !h.hasEndTime {
@@ -104,12 +113,12 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 		h.clock.startTick(tasks)
 	}
 	h.clock.advanceTime(tasks, h.heldCall.task)
-	if h.clock.time < h.endTime || h.awaitTimeouts(tasks) {
+	if h.clock.time < h.endTime || h.awaitsRealSleeps() || h.awaitTimeouts(tasks) {
 		return false
 	}
 	gaps := h.measureGaps(h.result.StepIndex)
 	for _, other := range tasks {
-		h.result.HasSleep = len(gaps) > 0 && (h.result.HasSleep || other.getSleepDuration(other.readBlockedCall()) >= minPollSleep)
+		h.result.HasSleep = len(gaps) > 0 && (h.result.HasSleep || h.canSkipSleep(other.getSleepDuration(other.readBlockedCall())))
 	}
 	for _, gap := range gaps {
 		h.result.IsShortened = h.result.IsShortened || h.clock.time < h.startTime+gapFactor*gap.next
@@ -187,12 +196,27 @@ func (t *tracer) updateHold(isIdle bool) {
 			return
 		}
 		h.result.IsAwaited = state == awaitingState && h.result.ReorderedCount == 0 && !t.hasPeers(h.heldCall.task)
-		t.summary.Holds = append(t.summary.Holds, h.result)
+		t.recordHold(state != runnableState && h.surplusStepCount > 0)
 	}
 	if h.heldCall.step.Op == StartOp {
 		resumeTask(h.heldCall.task)
 	} else {
 		t.queuedCalls = append(t.queuedCalls, h.heldCall)
 	}
+	h.endHold()
+}
+
+// endHold leaves h without a held call.
+func (h *holder) endHold() {
 	h.heldCall = nil
+	if h.result.SkippedTime > 0 || !h.probeEndTime.IsZero() {
+		h.probeEndTime = time.Now().Add(time.Second + gapFactor*h.Baseline[len(h.Baseline)-1].EndTime)
+	}
+}
+
+// recordHold adds the result of the current hold to the summary.
+func (t *tracer) recordHold(isAbandoned bool) {
+	h := &t.holder
+	h.result.Duration, h.result.IsAbandoned = h.clock.time-h.startTime, isAbandoned
+	t.summary.Holds = append(t.summary.Holds, h.result)
 }

@@ -10,14 +10,15 @@ import (
 	"lakemoor.example/crashcut/internal/base/ptrace"
 )
 
-// A watchdog, or a loop that counts its polls, cannot tell a skipped sleep from a slower held call. A loop that reads the clock only polls more often.
+// A rerun under Plan.SkipsSleeps is a probe. It finds the holds that a watchdog or a loop that counts its polls overtakes, so that only
+// these need to wait for real sleeps.
 
 const (
 	// minPollSleep excludes the shorter sleeps, with which runtimes and MPI libraries spin.
 	minPollSleep = 5 * time.Millisecond
-	// maxSkippedSleepCount is the longest loop that can expire. The next sleep ends the hold.
+	// maxSkippedSleepCount is the longest loop that can expire. It bounds the sleeps of one task, and the tasks, because a shell starts one per sleep.
 	maxSkippedSleepCount = 1000
-	// maxSurplusStepCount ends the skipping before a heartbeat has multiplied the crash states of the execution.
+	// maxSurplusStepCount ends the skipping before a heartbeat has written much data.
 	maxSurplusStepCount = 16
 )
 
@@ -28,24 +29,46 @@ func decodeSleep(c *call) {
 		arguments[index] = c.getArgument(index)
 	}
 	h := &c.holder
-	if c.task.getSleepDuration(int(ptrace.GetCallNumber(&c.registers)), arguments) < minPollSleep {
+	duration := c.task.getSleepDuration(int(ptrace.GetCallNumber(&c.registers)), arguments)
+	if !h.canSkipSleep(duration) {
 		return
 	}
 	h.result.HasSleep = true // The next hold resets it.
 	switch {
 	case !h.SkipsSleeps:
-	case h.heldCall != nil && h.skippedSleepCount <= maxSkippedSleepCount && h.surplusStepCount < maxSurplusStepCount:
-		h.skippedSleepCount, h.endTime = h.skippedSleepCount+1, max(h.endTime, h.clock.time+h.HoldTime)
+	case h.heldCall != nil && h.skippedSleepCounts[c.task] < maxSkippedSleepCount && h.surplusStepCount < maxSurplusStepCount:
+		h.skippedSleepCounts[c.task]++
+		h.result.SkippedTime += duration
+		h.endTime = max(h.endTime, h.clock.time+h.HoldTime)
 		c.denyCall(0)
 	default:
-		c.isSleep, c.handleResult = true, func(int64) {}
+		c.sleepDuration, c.handleResult = duration, func(int64) {}
 	}
 }
 
-// interruptSleeps makes each call with isSleep return, and finishCall then reports its success.
-func interruptSleeps(tasks map[int]*task) {
+// canSkipSleep reports whether duration is that of a poll or a watchdog which a real hold could outlast.
+func (h *holder) canSkipSleep(duration time.Duration) bool {
+	return duration >= minPollSleep && duration < h.MaxTimeout
+}
+
+// awaitsRealSleeps reports whether the current hold lacks the effect of its entry in Plan.ProbedHolds, and can still get it.
+func (h *holder) awaitsRealSleeps() bool {
+	probed, isProbed := h.ProbedHolds[h.result.StepIndex]
+	return isProbed && (probed.IsAbandoned || h.result.ReorderedCount < probed.ReorderedCount) &&
+		h.clock.time < h.startTime+gapFactor*(probed.SkippedTime+probed.Duration)
+}
+
+// isProbeOverdue reports whether a probe has run without a hold for longer than the baseline explains. A task that computes its sleeps
+// from a deadline, or backs off, would now sleep for all the skipped time.
+func (h *holder) isProbeOverdue() bool {
+	return h.heldCall == nil && !h.probeEndTime.IsZero() && time.Now().After(h.probeEndTime)
+}
+
+// interruptSleeps makes each call with a sleepDuration return, and finishCall then reports its success.
+func (h *holder) interruptSleeps(tasks map[int]*task) {
 	for _, current := range tasks {
-		if c := current.pendingCall; c != nil && c.isSleep {
+		if c := current.pendingCall; c != nil && c.sleepDuration > 0 {
+			h.result.SkippedTime += c.sleepDuration
 			c.isInterrupted = unix.PtraceInterrupt(current.id) == nil
 		}
 	}

@@ -186,8 +186,11 @@ func (t *tracer) serveEvents() error {
 			}
 		}
 		t.startQueuedCall()
+		if t.holder.isProbeOverdue() {
+			t.setError("the run has not ended after its skipped sleeps")
+		}
 		var options uintptr
-		if t.holder.heldCall != nil && t.activeCall == nil {
+		if t.holder.heldCall != nil && t.activeCall == nil || !t.holder.probeEndTime.IsZero() {
 			if options = unix.WNOHANG; isIdle {
 				_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pollPeriod))), nil) // A signal only shortens the period.
 			}
@@ -317,7 +320,8 @@ func (t *tracer) discardCalls(ended *task) {
 		t.activeCall = nil
 	}
 	if isDiscarded(t.holder.heldCall) {
-		t.holder.heldCall, t.summary.Holds = nil, append(t.summary.Holds, t.holder.result)
+		t.recordHold(true)
+		t.holder.endHold()
 	}
 }
 

@@ -15,9 +15,9 @@ $1
 print('saved')" </dev/null || exit 2
 	crashcut check --parallelism 2 job.trace
 }
-check_program 'start_thread(lambda: (time.sleep(900), is_done.set())); start_thread(save_file); is_done.wait()'
+check_program 'start_thread(lambda: (time.sleep(5), is_done.set())); start_thread(save_file); is_done.wait()'
 [ $? = 1 ] || exit 1
 check_program 'start_thread(save_file)
 while not is_done.is_set(): time.sleep(0.05)' || exit 1
-check_program 'start_thread(lambda: [(time.sleep(900), open("data/heartbeat", "a").write("x")) for _ in range(9999)])
+check_program 'start_thread(lambda: [(time.sleep(200), open("data/heartbeat", "a").write("x")) for _ in range(9999)])
 start_thread(save_file); is_done.wait()'

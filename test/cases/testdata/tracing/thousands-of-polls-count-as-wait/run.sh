@@ -16,7 +16,7 @@ $1
 print('saved')" </dev/null || exit 2
 	crashcut check --parallelism 2 job.trace
 }
-poll='start_thread(save_file); any(time.sleep(0.2) or is_done.is_set() for _ in range'
+poll='start_thread(save_file); any(time.sleep(0.05) or is_done.is_set() for _ in range'
 check_program "$poll(100))"
 [ $? = 1 ] || exit 2
 check_program "$poll(100000))"
