@@ -53,6 +53,12 @@ type FileReader interface {
 	ReadRange(context task.Context, offset, length int64) (string, error)
 }
 
+// ProbedReader is a FileReader that knows states of its file in which ReadRange has one result.
+type ProbedReader interface {
+	// FindProbe returns a name for the content of the file if it is in such a state, and otherwise "".
+	FindProbe(context task.Context) (string, error)
+}
+
 // File makes each sector of a file a task.Element, so that all its readers share one exploration of it.
 type File struct {
 	FileReader

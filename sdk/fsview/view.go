@@ -160,7 +160,7 @@ func (v View) ListDirectory(name string) (names []string, err error) {
 }
 
 // ReadFile returns up to length bytes from offset, or all of them if length is negative. On a whole
-// image it returns the result of FileReader.ReadRange, or a *task.Failure if that contradicts the sectors.
+// image, and at a probe of a ProbedReader, it returns the result of FileReader.ReadRange, or a *task.Failure if that contradicts the sectors.
 func (v View) ReadFile(name string, offset, length int64) (string, error) {
 	data, err := v.readFile(name, offset, length)
 	return data, disk.WrapError("read_file", name, err)
@@ -174,7 +174,41 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	file := v.FileSystem.OpenFile(node)
+	file, hasLazyDisks := v.FileSystem.OpenFile(node), task.HasLazyDisks(v.Context)
+	if query, isProbed := v.QueryWrongRead(file, offset, length); isProbed && hasLazyDisks {
+		isWrong, err := v.evaluateQuery(query)
+		if err != nil {
+			return "", err
+		}
+		return v.readRange(name, file, offset, length, isWrong == "true")
+	}
+	return v.readRange(name, file, offset, length, !hasLazyDisks)
+}
+
+// QueryWrongRead returns the query whose result is "true" where file is at a probe, and its ReadRange contradicts its sectors.
+// isProbed is whether it has a ProbedReader.
+func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isProbed bool) {
+	reader, isProbed := file.FileReader.(ProbedReader)
+	if !isProbed {
+		return Query{}, false
+	}
+	key := formatRangeKey(offset, length, file.Key)
+	comparison := v.newQuery("fsview.probed/"+key, func(inner View) (string, error) {
+		probe, err := inner.Context.Evaluate("fsview.probe/"+file.Key, reader.FindProbe)
+		if probe != "" && err == nil {
+			_, err = inner.readRange("", file, offset, length, true)
+		}
+		failure, isFailure := errors.AsType[*task.Failure](err)
+		return strconv.FormatBool(isFailure && failure.Damage == DamageWrongRead), nil
+	})
+	return v.newQuery("fsview.wrong/"+key, func(inner View) (string, error) {
+		isWrong, _ := inner.evaluateQuery(comparison) // A limit only ends this additional test.
+		return strconv.FormatBool(isWrong == "true"), nil
+	}), true
+}
+
+// readRange reads the sectors of file, and if isCompared, compares them with the result of FileReader.ReadRange.
+func (v View) readRange(name string, file *File, offset, length int64, isCompared bool) (string, error) {
 	end, err := v.findReadEnd(file, offset, length)
 	var pieces []string
 	switch {
@@ -185,7 +219,7 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 	case end > offset:
 		pieces, err = file.ReadPieces(v.Context, offset, end)
 	}
-	if err != nil || task.HasLazyDisks(v.Context) {
+	if err != nil || !isCompared {
 		return strings.Join(pieces, ""), err
 	}
 	data, err := file.ReadRange(v.Context, offset, length)

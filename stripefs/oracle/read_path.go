@@ -217,35 +217,58 @@ func (j judge) hasChunksOfProbe(file *object, handle stripefs.Entry, probe readP
 	})
 }
 
-func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readProbe) error {
+// matchProbe returns the content of probe, or nil unless file is at it and stores that content.
+func (j judge) matchProbe(file *object, handle stripefs.Entry, probe readProbe) ([]sparseExtent, error) {
 	if isAtProbe, err := j.isAtProbe(file, probe); !isAtProbe || err != nil {
-		return err
+		return nil, err
 	}
 	client, size := stripefs.NewLocalClient(j.context), probe.size
 	if recoveredSize, err := client.GetSize(handle); recoveredSize != size || err != nil {
-		return err
+		return nil, err
 	}
 	if probe.isSparse {
 		if hasChunks, err := j.hasChunksOfProbe(file, handle, probe); !hasChunks || err != nil {
-			return err
+			return nil, err
 		}
 	}
 	extents := file.content.listExtents(probe)
 	winners, isStored, err := j.applyRaceWinners(file, handle, probe, extents)
 	if !isStored || err != nil {
-		return err
+		return nil, err
 	}
 	leading, name := &extents[0], handle.String()+winners
 	if isFinal, err := j.startsWith(encodeKey('f', name, int64(probe.updateCount)), file, handle, leading); !isFinal || err != nil {
-		return err
+		return nil, err
 	}
 	sectors := j.newSectorReader(handle).sectors
 	for _, extent := range extents[1:] {
 		key := encodeKey('f', name, int64(probe.updateCount), int64(extent.offset))
 		if isFinal, err := sectors.HoldsData(j.context, key, int64(extent.offset), viewString(extent.getBytes(extent.offset, extent.end))); !isFinal || err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return extents, nil
+}
+
+// FindProbe implements fsview.ProbedReader.
+func (r *sectorReader) FindProbe(context task.Context) (string, error) {
+	if r.file == nil {
+		return "", nil
+	}
+	for index, probe := range r.file.readProbes {
+		if extents, err := (judge{history: r.history, context: context}).matchProbe(r.file, r.handle, probe); extents != nil || err != nil {
+			return fmt.Sprint(index), err
+		}
+	}
+	return "", nil
+}
+
+func (j judge) checkReadProbe(file *object, handle stripefs.Entry, probe readProbe) error {
+	extents, err := j.matchProbe(file, handle, probe)
+	if extents == nil {
+		return err
+	}
+	client, size, leading := stripefs.NewLocalClient(j.context), probe.size, &extents[0]
 	start := min(int(handle.Layout.StripeSize)-shortReadLength/2, leading.end)
 	for _, extent := range append(slices.Clip(extents), sparseExtent{offset: start, end: min(start+shortReadLength, leading.end), writes: leading.writes}) {
 		isEqual, err := extent.matchesRead(client, handle, extent.offset, extent.end)

@@ -26,7 +26,9 @@ type stateEncoder struct {
 	references map[starlark.Value]int
 	// isIncomplete is whether a value of an unknown type was left out.
 	isIncomplete bool
-	textHashes   map[textAddress]xxh3.Uint128
+	// isAtBarrier adds what the client has cached in each handle.
+	isAtBarrier bool
+	textHashes  map[textAddress]xxh3.Uint128
 	// tupleHashes is valid for one state, like references.
 	tupleHashes map[tupleAddress]xxh3.Uint128
 }
@@ -175,7 +177,9 @@ func (e *stateEncoder) appendTuple(tuple starlark.Tuple) {
 func (e *stateEncoder) appendElements(container starlark.Value) {
 	switch container := container.(type) {
 	case handle:
-		e.data = container.file.AppendState(e.data)
+		if e.data = container.file.AppendState(e.data); e.isAtBarrier {
+			e.data = container.file.AppendCachedState(e.data)
+		}
 	case *starlark.Function:
 		e.data = append(e.data, container.Position().String()...)
 		for index := range container.NumParams() {
@@ -199,8 +203,10 @@ func (e *stateEncoder) appendElements(container starlark.Value) {
 // declareBarrierState is called in io.barrier. It declares nothing if a caller may have an operand pending, which the
 // interpreter does not expose.
 func (t *loopTracker) declareBarrierState() {
+	t.encoder.isAtBarrier = true
+	defer func() { t.encoder.isAtBarrier = false }()
 	if state := t.encodeCallers(1, t.script.liveSets); state != nil {
-		record.DeclareState(t.rank, state, false)
+		record.DeclareState(t.rank, t.session.AppendCachedState(state), false)
 	}
 }
 

@@ -359,12 +359,29 @@ func (c checker) ReadFile(path string, offset, length int64) (value, error) {
 		c.beginRead(path)
 		return c.raiseError(disk.WrapError("read_file", path, syscall.EINVAL)), nil
 	}
+	maximumLength := length
 	if length < 0 {
-		length = fsview.MaximumOffset
+		maximumLength = fsview.MaximumOffset
 	}
 	return c.forkOnKind("read_file", path, disk.File, func(node fsview.Node) value {
-		return c.simplifyText(c.readText(node, offset, length))
+		c.abandonWrongRead(node, offset, length)
+		return c.simplifyText(c.readText(node, offset, maximumLength))
 	}), nil
+}
+
+// abandonWrongRead leaves the states of fsview.View.QueryWrongRead to the stock interpreter, which reports the failure.
+func (e *evaluator) abandonWrongRead(node fsview.Node, offset, length int64) {
+	if e.restart != nil || e.call.Overlay.getContent(node) != nil {
+		return
+	}
+	query, isProbed := e.call.View.QueryWrongRead(e.call.View.FileSystem.OpenFile(node), offset, length)
+	if !isProbed {
+		return
+	}
+	cases, _ := e.ListCases(query.Key, query.Function)
+	if index := slices.IndexFunc(cases, func(current task.Case) bool { return current.Value == "true" }); index >= 0 {
+		e.abandonWhere(cases[index].Condition)
+	}
 }
 
 func (c checker) GetPattern(label string, length int) starlark.Bytes {
