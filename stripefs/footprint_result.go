@@ -42,15 +42,32 @@ func HasSameResult(message wire.Request, earlierReply, laterReply []byte, repeat
 	}
 	// Without the client, only a field that changes with no request in between is known to be a statistic.
 	repeated := *decodeMessage[response](repeatRequest())
-	for index := range reflect.TypeFor[response]().NumField() {
-		isEqualIn := func(out response) bool {
-			return reflect.DeepEqual(reflect.ValueOf(out).Field(index).Interface(), reflect.ValueOf(later).Field(index).Interface())
+	return !hasStableChange(reflect.ValueOf(earlier), reflect.ValueOf(later), reflect.ValueOf(repeated))
+}
+
+// hasStableChange reports whether later, or one of its members or elements, differs from earlier and equals repeated.
+func hasStableChange(earlier, later, repeated reflect.Value) bool {
+	if reflect.DeepEqual(later.Interface(), repeated.Interface()) {
+		return !reflect.DeepEqual(later.Interface(), earlier.Interface())
+	}
+	switch later.Kind() {
+	case reflect.Struct:
+		for index := range later.NumField() {
+			if later.Type().Field(index).IsExported() && hasStableChange(earlier.Field(index), later.Field(index), repeated.Field(index)) {
+				return true
+			}
 		}
-		if reflect.TypeFor[response]().Field(index).IsExported() && !isEqualIn(earlier) && isEqualIn(repeated) {
+	case reflect.Slice, reflect.Array:
+		if later.Type().Elem().Kind() != reflect.Struct || later.Len() != repeated.Len() {
 			return false
 		}
+		for index := range later.Len() {
+			if earlier.Len() != later.Len() || hasStableChange(earlier.Index(index), later.Index(index), repeated.Index(index)) {
+				return true
+			}
+		}
 	}
-	return true
+	return false
 }
 
 // replaceResults returns out with those fields of source that are results in every build.

@@ -12,5 +12,6 @@
 - **Its fix:** the type no longer matters. If only new fields differ, `HasSameResult` runs the build's client on made-up responses, once with the earlier values and once with a
   change to the later ones. The field is a result if a lookup, listing, size or read then returns something else. The made-up data changes in each round, which shows a cache.
   If these reads never send the operation, a field is a statistic only if an immediate repetition changes it, so a count of writes in such a response adds conflicts.
+  The members of a struct are compared one by one, because an access count would otherwise hide a result beside it.
 - **Cost:** more repeated reads on a build with a new operation, within the same limit. About 400 requests without servers per changed statistic.
 - **Test:** `TestFootprintAuditComparesResultsAndRanges`, `TestFootprintAuditCoversAResultInANewNumericField`.

@@ -3,4 +3,8 @@
 - **Found by:** the independent test of changed builds at 7a74626a.
 - **Symptom:** `PASSED`, or `audit failed` without a finding, for a build whose `ReadAll(offset, -1)` is too long, although the script's check makes that read.
 - **Cause:** the lazy check reads sectors. Only the audit's sample of whole images called `ReadAll` with the check's arguments.
+- **Fix:** each `read_file` of a check also asks `View.QueryWrongRead`. Where the file is at one of the oracle's read probes, so that the call has one result, the query
+  makes it with the check's arguments, and compares it with the sectors as a whole image does. The lazy evaluator leaves the states with a difference to the stock
+  interpreter, which reports them. The query adds no condition for a correct build, and a limit only ends the query.
+- **What remains:** a read that is wrong only in a torn file, or in one that `restart` has changed, is still tested only on whole images.
 - **Test:** `builds/wrong-read-of-a-check-passes`.

@@ -142,6 +142,23 @@ func TestFootprintAuditCoversAResultInANewNumericField(t *testing.T) {
 			edits: slices.Concat(addResponseField("Count int", `out.Count = requestCount`, ""), addOperationToOpen(""),
 				newEdit(footprintSourceFile, "addRequest", "case opList:", "case opCheckAccess: b.addAccess(instrument.ReadAccess, existence); case opList:")),
 		},
+		{
+			name: "result-beside-a-statistic-in-a-struct", script: listingRaceScript, title: "check",
+			edits: slices.Concat(narrowListingEdits,
+				addResponseField("Status struct{ ItemCount, AccessCount int }",
+					`if in.Operation == opCountNames { out.Status.ItemCount, out.Status.AccessCount, out.Names = len(out.Names), requestCount, nil }`, ""),
+				newEdit(protocolSourceFile, "", "opImportObject )", "opImportObject\nopCountNames\n)"),
+				newEdit("stripefs/metadata.go", "handleRequest", "case opList:", "case opList, opCountNames:"),
+				newEdit(footprintSourceFile, "addRequest", "case opList:", "case opList, opCountNames:"),
+				newEdit("stripefs/client.go", "List", "out, err := c.callMetadata(", `if _, isRemote := c.network.(*clientNetwork); isRemote {
+					parent, _ := c.Lookup(RootID, "in")
+					if parent.ID == directory {
+						out, err := c.callMetadata(request{Operation: opCountNames, ID: directory})
+						return []string{"item0", "item1", "item2", "item3", "item4"}[:out.Status.ItemCount], err
+					}
+				}
+				out, err := c.callMetadata(`)),
+		},
 		{name: "version-of-a-cache", script: listingRaceScript, title: "check", edits: cacheEdits},
 		{
 			name: "statistics-in-a-slice-and-a-string", script: independentRanksScript,
