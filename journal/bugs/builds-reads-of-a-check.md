@@ -6,5 +6,6 @@
 - **Fix:** each `read_file` of a check also asks `View.QueryWrongRead`. Where the file is at one of the oracle's read probes, so that the call has one result, the query
   makes it with the check's arguments, and compares it with the sectors as a whole image does. The lazy evaluator leaves the states with a difference to the stock
   interpreter, which reports them. The query adds no condition for a correct build, and a limit only ends the query.
+- **Failed attempt:** the query also ran for the reads of `restart`, whose phase must not depend on the cut. `View.ProbesReads` confines it to the check.
 - **What remains:** a read that is wrong only in a torn file, or in one that `restart` has changed, is still tested only on whole images.
 - **Test:** `builds/wrong-read-of-a-check-passes`.

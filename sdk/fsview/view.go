@@ -30,10 +30,15 @@ type View struct {
 	FileSystem FileSystem
 	// Scope is part of the keys of queries by path. It tells apart the file systems that the tasks of one program read.
 	Scope string
+	// ProbesReads enables QueryWrongRead. It depends on the cut, so a phase with AllowsWrites must not set it.
+	ProbesReads bool
 }
 
 // WithContext returns the view for a query that receives context.
-func (v View) WithContext(context task.Context) View { return View{context, v.FileSystem, v.Scope} }
+func (v View) WithContext(context task.Context) View {
+	v.Context = context
+	return v
+}
 
 // Query is a function for task.Queries.Evaluate, with its key.
 type Query struct {
@@ -186,10 +191,10 @@ func (v View) readFile(name string, offset, length int64) (string, error) {
 }
 
 // QueryWrongRead returns the query whose result is "true" where file is at a probe, and its ReadRange contradicts its sectors.
-// isProbed is whether it has a ProbedReader.
+// isProbed requires a ProbedReader and v.ProbesReads.
 func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isProbed bool) {
 	reader, isProbed := file.FileReader.(ProbedReader)
-	if !isProbed {
+	if !isProbed || !v.ProbesReads {
 		return Query{}, false
 	}
 	key := formatRangeKey(offset, length, file.Key)
@@ -202,8 +207,9 @@ func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isP
 		return strconv.FormatBool(isFailure && failure.Damage == DamageWrongRead), nil
 	})
 	return v.newQuery("fsview.wrong/"+key, func(inner View) (string, error) {
-		isWrong, _ := inner.evaluateQuery(comparison) // A limit only ends this additional test.
-		return strconv.FormatBool(isWrong == "true"), nil
+		isWrong, err := inner.evaluateQuery(comparison)
+		_, isLimit := errors.AsType[*task.LimitError](err) // It only ends this additional test. Any other error is a panic.
+		return strconv.FormatBool(isWrong == "true" || err != nil && !isLimit), nil
 	}), true
 }
 

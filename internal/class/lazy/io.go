@@ -371,7 +371,7 @@ func (c checker) ReadFile(path string, offset, length int64) (value, error) {
 
 // abandonWrongRead leaves the states of fsview.View.QueryWrongRead to the stock interpreter, which reports the failure.
 func (e *evaluator) abandonWrongRead(node fsview.Node, offset, length int64) {
-	if e.restart != nil || e.call.Overlay.getContent(node) != nil {
+	if !e.call.View.ProbesReads || e.call.Overlay.getContent(node) != nil {
 		return
 	}
 	query, isProbed := e.call.View.QueryWrongRead(e.call.View.FileSystem.OpenFile(node), offset, length)
