@@ -143,7 +143,6 @@ func (c *Check) GetInterpreterWork() int64 { return c.interpreterCost.Load() * n
 // runTaskWith runs a task, and uses interpreted if that needs the stock interpreter.
 func (c *Check) runTaskWith(interpreted *run, context task.Context, key string) error {
 	view := c.newView(context)
-	view.ProbesReads = true
 	key, isInterpreted := strings.CutPrefix(key, interpretedPrefix)
 	stored, _ := c.tasks.Load(key[:taskKeyLength])
 	if expected, isExpectation := stored.(expectation); isExpectation {

@@ -169,7 +169,9 @@ func (r *run) ReadFile(path string, offset, length int64) (starlark.Value, error
 	if r.isReference {
 		readFile = r.readCachedFile
 	}
-	data, err := readFile(r.beginRead(path), path, offset, length)
+	view := r.beginRead(path)
+	view.ProbesReads = true
+	data, err := readFile(view, path, offset, length)
 	return starlark.Bytes(data), err
 }
 

@@ -17,6 +17,7 @@ var eagerLimit = lazy.DefaultEagerLimit
 // evaluateLazily evaluates the invocation with the given task key for all states at once. It spawns the
 // stock interpreter for the states that the evaluator abandons.
 func (c *Check) evaluateLazily(view fsview.View, key string, call invocation, arguments starlark.Tuple) {
+	view.ProbesReads = true
 	view.Context.(task.SymbolicContext).RunSymbolically(func(symbolic task.Symbolic) {
 		host, outcome := lazyHost{c, view.Context, call.depth}, getRestartOutcome(view.Context)
 		result := c.program.EvaluateCall(symbolic, lazy.Call{
