@@ -207,9 +207,8 @@ func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isP
 		return strconv.FormatBool(isFailure && failure.Damage == DamageWrongRead), nil
 	})
 	return v.newQuery("fsview.wrong/"+key, func(inner View) (string, error) {
-		isWrong, err := inner.evaluateQuery(comparison)
-		_, isLimit := errors.AsType[*task.LimitError](err) // It only ends this additional test. Any other error is a panic.
-		return strconv.FormatBool(isWrong == "true" || err != nil && !isLimit), nil
+		isWrong, _ := inner.evaluateQuery(comparison) // A limit only ends this additional test.
+		return strconv.FormatBool(isWrong == "true"), nil
 	}), true
 }
 

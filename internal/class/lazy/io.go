@@ -378,7 +378,10 @@ func (e *evaluator) abandonWrongRead(node fsview.Node, offset, length int64) {
 	if !isProbed {
 		return
 	}
-	cases, _ := e.ListCases(query.Key, query.Function)
+	cases, failed := e.ListCases(query.Key, query.Function)
+	if failed != never { // The client has panicked.
+		e.abandonWhere(failed)
+	}
 	if index := slices.IndexFunc(cases, func(current task.Case) bool { return current.Value == "true" }); index >= 0 {
 		e.abandonWhere(cases[index].Condition)
 	}
