@@ -9,4 +9,4 @@
 - **Failed attempt:** the query also ran for the reads of `restart`, whose phase must not depend on the cut. `View.ProbesReads` confines it to the check.
 - **What remains:** a read that is wrong only in a torn file, or in one that `restart` has changed, is still tested only on whole images.
 - **Test:** `builds/wrong-read-of-a-check-passes`.
-- **Cost:** 66 core-seconds against 64 for 20 jobs of `night generate --coordinated --seed 99301`, with equal verdicts and counts.
+- **Cost:** 66 core-seconds against 64 for 20 jobs of `night generate --coordinated --seed 99301`, with equal verdicts and counts. A check of 1,500 separate reads of one log takes 10 against 7.
