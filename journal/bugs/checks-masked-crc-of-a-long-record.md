@@ -27,5 +27,6 @@
 - **Why no rule can do both:** take a run that cancels by chance, and let the mask be the CRC of its body XOR its last four bytes. Both versions have that mask, so a
   writer of masked records produces the same bytes by the same calls. Only further evidence tells the two apart.
 - **Narrowed:** `hasRepeatedMask` accepts a run whose CRC, trailer included, equals that of one of the four nearest runs on either side. The counts above stay at 3 and 9.
-- **Still open:** the only changed record with its mask.
+- **Still open:** the only changed record with its mask, and one whose neighbor is not aligned to sectors, which is no run that cancels. The independent test of
+  checks at c820c9e5 found the latter (`checks/masked-record-beside-an-unaligned-one`). No fix was tried.
 - **Test:** `TestLongRecordCollidesBesideAnotherWithItsMask`.

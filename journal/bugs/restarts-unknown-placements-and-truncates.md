@@ -3,6 +3,8 @@
 - **Found by:** the independent test of restarts at 2440e3f7. 76ef93c has the same verdicts. The causes come from reading the code.
 - **Fix of the placements:** if the earlier plans reproduce nothing, `reproduceCube` derives further ones, in which a write has the server of its first stripe and each
   new directory is a free variable. A plan only selects a recorded execution, so it cannot give a false finding. That costs up to three more executions per open suspect.
+- **Open:** a failure that needs a later stripe of one write (`restarts/write-across-stripes-is-unknown`, from the independent test of checks at c820c9e5).
+  `locateStripe` places the whole write by the offset of its call, whichever sectors are lost. No fix was tried.
 - **Open:** the truncate, whose case is expected to fail. A fix needs a new guarantee that each build is tested for, and none was tried.
 
 | case in `restarts` | symptom | cause |
