@@ -114,7 +114,7 @@ func (r *bootRecord) restoreCounters(local disk.Disk) error {
 
 // storeRecord counts a failed sync in failedSyncCount.
 func (s *restartableServer) storeRecord(record bootRecord) error {
-	if s.countsSyncs {
+	if s.countsSyncs && (record.Revision != 0 || !s.lacksReserve()) { // The first revision must not take the inode of the reserve.
 		if err := record.advanceRevision(syncCountingDisk{s.disk, &s.failedSyncCount, new(bool)}, s.guarantees); err != nil {
 			return err
 		}

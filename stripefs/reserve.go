@@ -21,7 +21,7 @@ const (
 // allocateReserve takes as much of the reserve as is free. A server works without one, so it ignores errors.
 func (s *restartableServer) allocateReserve() {
 	allocator, canAllocate := s.disk.(disk.Allocator)
-	if !canAllocate || ignoreExisting(s.disk.Create(reservePath)) != nil {
+	if s.reserveSize = 0; !canAllocate || ignoreExisting(s.disk.Create(reservePath)) != nil {
 		return
 	}
 	size := int64(storageReserveSize)
@@ -44,9 +44,9 @@ func (s *restartableServer) getCleanStopSize() int64 {
 	return size
 }
 
-// growReserve follows each request, which may have added rows to the tables.
+// growReserve follows each request, which may have added rows to the tables, or freed an inode.
 func (s *restartableServer) growReserve() {
-	if s.isActive && s.isMetadataServer() && s.getCleanStopSize() > s.reserveSize {
+	if s.isActive && (s.reserveSize == 0 || s.isMetadataServer() && s.getCleanStopSize() > s.reserveSize) {
 		s.allocateReserve()
 	}
 }
@@ -54,6 +54,12 @@ func (s *restartableServer) growReserve() {
 func (s *restartableServer) hasReserve() bool {
 	kind, err := s.disk.GetKind(reservePath)
 	return kind == disk.File && err == nil
+}
+
+// lacksReserve is false on a disk that cannot have one.
+func (s *restartableServer) lacksReserve() bool {
+	_, canAllocate := s.disk.(disk.Allocator)
+	return canAllocate && !s.hasReserve()
 }
 
 func isOutOfSpace(err error) bool {

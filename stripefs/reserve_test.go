@@ -3,6 +3,8 @@ package stripefs_test
 import (
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -177,4 +179,91 @@ func TestPartialTablesAreRemoved(t *testing.T) {
 			t.Errorf("server %d: /tables has kind %v, expected none", server, kind)
 		}
 	}
+}
+
+func TestRecoveryReleasesReserve(t *testing.T) {
+	t.Parallel()
+	for _, server := range []int{0, stripefs.MetadataServerCount} {
+		cluster, disks, _ := startFillableCluster(t)
+		stopped := cluster.listDisks()
+		stopped[server], disks[server].isFull = disks[server], true
+		requireNoError(t, stripefs.RecoverCluster(stopped, false))
+	}
+}
+
+// inodeLimitedDisk has freeCount inodes for the files of the root.
+type inodeLimitedDisk struct {
+	disk.Disk
+	freeCount int
+}
+
+func (d *inodeLimitedDisk) Allocate(string, int64) error { return nil }
+
+func (d *inodeLimitedDisk) Create(name string) error {
+	if kind, err := d.GetKind(name); err == nil && kind == disk.Absent && path.Dir(name) == "/" {
+		if d.freeCount == 0 {
+			return syscall.ENOSPC
+		}
+		d.freeCount--
+	}
+	return d.Disk.Create(name)
+}
+
+func (d *inodeLimitedDisk) Unlink(name string) error {
+	err := d.Disk.Unlink(name)
+	if err == nil && path.Dir(name) == "/" {
+		d.freeCount++
+	}
+	return err
+}
+
+func (d *inodeLimitedDisk) countRootFiles(t *testing.T, prefix string) int {
+	names := testutil.RequireValue(d.List("/"))(t)
+	return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }))
+}
+
+func (d *inodeLimitedDisk) startServer(cluster *faultyCluster, server int) {
+	handler, stop, err := stripefs.StartProcess(server, d, &cluster.LocalCluster, cluster.model, "CLUSTER")
+	requireNoError(cluster.t, err)
+	cluster.handlers[server], cluster.stops[server] = handler, stop
+}
+
+func TestReserveGetsAnInodeBeforeTheFirstRevision(t *testing.T) {
+	t.Parallel()
+	for _, server := range []int{0, stripefs.MetadataServerCount} {
+		for _, initialFreeCount := range []int{0, 1} {
+			cluster := startInactiveCluster(t, stripefs.DefaultModel)
+			local := &inodeLimitedDisk{cluster.disks[server], initialFreeCount}
+			local.startServer(cluster, server)
+			client := stripefs.NewClient(cluster)
+			runCalls(t, client, newWideCreateCall("/file"))
+			requireRevisionCount := func(expectedCount int) {
+				runCalls(t, client, newSyncedWriteCall("/file", 0, 1<<20))
+				if local.countRootFiles(t, "reserve") != 1 || local.countRootFiles(t, "revision-") != expectedCount {
+					t.Fatalf("server %d: the root has %v, expected a reserve and %d revisions", server, testutil.RequireValue(local.List("/"))(t), expectedCount)
+				}
+			}
+			local.freeCount += 1 - initialFreeCount
+			requireRevisionCount(0)
+			requireNoError(t, cluster.stops[server]())
+			local.startServer(cluster, server)
+			requireRevisionCount(0)
+			local.freeCount++
+			requireRevisionCount(1)
+		}
+	}
+}
+
+// A kill between the creation of a revision and the removal of the previous one has left both.
+func TestInterruptedRevisionLeavesAnInodeForTheReserve(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, "posix")
+	local := &inodeLimitedDisk{cluster.disks[stripefs.MetadataServerCount], 1}
+	requireNoError(t, local.Create("/revision-1000"))
+	local.startServer(cluster, stripefs.MetadataServerCount)
+	runCalls(t, stripefs.NewClient(cluster), (*stripefs.Client).SyncAll)
+	if local.countRootFiles(t, "reserve") != 1 {
+		t.Errorf("the root has %v, expected a reserve", testutil.RequireValue(local.List("/"))(t))
+	}
+	cluster.recoverDisks()
 }

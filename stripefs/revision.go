@@ -58,7 +58,7 @@ func (r *bootRecord) advanceRevision(local disk.Disk, guarantees Guarantees) err
 		err = local.SetAttribute(directories[index], revisionAttribute, strconv.FormatInt(revision, 10))
 	}
 	if isOutOfSpace(err) {
-		return nil
+		return removeEarlierRevisions(local)
 	}
 	directories = append(directories, "/")
 	for index := 0; err == nil && !guarantees.OrdersNames && index < len(directories); index++ {
@@ -69,6 +69,21 @@ func (r *bootRecord) advanceRevision(local disk.Disk, guarantees Guarantees) err
 	}
 	if err == nil {
 		r.Revision = revision
+	}
+	return err
+}
+
+// removeEarlierRevisions frees the inodes that an interrupted advanceRevision has left. It keeps the last revision.
+func removeEarlierRevisions(local disk.Disk) error {
+	revisions, _, err := listRevisions(local)
+	if len(revisions) > 1 && err == nil {
+		err = local.Fsync("/")
+	}
+	for index := 0; err == nil && index < len(revisions)-1; index++ {
+		err = local.Unlink(getRevisionPath(revisions[index]))
+	}
+	if isOutOfSpace(err) {
+		return nil
 	}
 	return err
 }

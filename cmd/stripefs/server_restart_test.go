@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -201,6 +204,19 @@ func TestJobWithoutRunningServerFailsBeforeItsSetup(t *testing.T) {
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Errorf("the job returned %v, expected ECONNREFUSED", err)
 		}
+	}
+}
+
+// The ranks need 240 descriptors, and those that have connected wait at the barrier.
+func TestJobAboveOpenFileLimitEndsWithThatError(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	script := writeScript(t, "ranks = 20\ndef run(io, rank):\n    io.create('/%d' % rank)\n    io.barrier()\n")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, "sh", "-c", `ulimit -n 128 && exec "$@"`, "sh", stripefsPath, "run", cluster.getServersFlag(), script).CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(output), "too many open files") {
+		t.Errorf("the job ended with %v and the output %q, expected EMFILE", err, output)
 	}
 }
 

@@ -65,7 +65,10 @@ func runUntracedRanks(ctx context.Context, key *wire.Key, addresses []string, ra
 	peers := &peerGroup{rankCount: rankCount, cancelled: ctx.Done()}
 	for index := range rankCount {
 		group.Go(func() error {
-			network := key.DialAvailable(ctx, addresses)
+			network, err := key.DialAvailable(ctx, addresses)
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), err)
+			}
 			defer network.Close()
 			if err := context.Cause(ctx); err != nil {
 				return err

@@ -6,18 +6,24 @@ import (
 )
 
 // Recover runs p.Recovery on disks, and returns its first failure or limit. Production must recover with this call
-// alone, so the phases include the syncs.
+// alone, so the phases include the syncs. A failure also wraps the error of its task, such as ENOSPC.
 func (p Program) Recover(disks []disk.Disk) error {
-	failures, limits := RunProgram(Program{Recovery: p.Recovery}, disks, nil)
-	switch {
-	case len(failures) > 0:
-		return &failures[0]
-	case len(limits) > 0:
-		return &limits[0]
+	switch r := runPhases(Program{Recovery: p.Recovery}, disks, nil); {
+	case len(r.failures) > 0:
+		return &recoveryError{&r.failures[0], r.firstCause}
+	case len(r.limits) > 0:
+		return &r.limits[0]
 	default:
 		return nil
 	}
 }
+
+type recoveryError struct {
+	*Failure
+	cause error
+}
+
+func (e *recoveryError) Unwrap() []error { return []error{e.Failure, e.cause} }
 
 // zeroingDisk implements Phase.ZeroesCutPages.
 type zeroingDisk struct{ *disk.Observed }

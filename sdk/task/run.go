@@ -22,6 +22,11 @@ const (
 // order of their tasks. hasExecuted reports whether the cut contains an event; it may be nil if
 // program has no oracle.
 func RunProgram(program Program, disks []disk.Disk, hasExecuted func(event int32) bool) (failures []Failure, limits []LimitError) {
+	r := runPhases(program, disks, hasExecuted)
+	return r.failures, r.limits
+}
+
+func runPhases(program Program, disks []disk.Disk, hasExecuted func(event int32) bool) *runner {
 	phases := slices.Concat(program.Recovery, program.Oracle)
 	r := &runner{rules: taskrules.State{RecoveryCount: len(program.Recovery)}, hasExecuted: hasExecuted}
 	for _, phase := range phases {
@@ -41,7 +46,7 @@ func RunProgram(program Program, disks []disk.Disk, hasExecuted func(event int32
 			break
 		}
 	}
-	return r.failures, r.limits
+	return r
 }
 
 // runner executes a Program and is the Context of all its tasks.
@@ -64,6 +69,8 @@ type runner struct {
 	taskState
 	failures []Failure
 	limits   []LimitError
+	// firstCause is the error that failures[0] describes.
+	firstCause error
 }
 
 // taskState is the part of a runner that each task starts afresh.
@@ -114,7 +121,9 @@ func (r *runner) runTask(state taskState, function func() error) {
 			return
 		}
 		if failure, limit := r.phase.DescribeError(err); failure != nil {
-			r.failures = append(r.failures, *failure)
+			if r.failures = append(r.failures, *failure); len(r.failures) == 1 {
+				r.firstCause = err
+			}
 		} else {
 			r.limits = append(r.limits, *limit)
 		}

@@ -9,11 +9,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // minimumKeyLength is the length of rand.Text, which has 128 random bits.
@@ -95,14 +97,14 @@ func (k *Key) Dial(ctx context.Context, addresses []string) (*TCPNetwork, error)
 	return dialServers(ctx, addresses, (&tls.Dialer{Config: k.config}).DialContext)
 }
 
-// DialAvailable is Dial for addresses that are known to be right. A failed connection counts as lost, so the next request to its server reconnects.
-func (k *Key) DialAvailable(ctx context.Context, addresses []string) *TCPNetwork {
-	dial := (&tls.Dialer{Config: k.config}).DialContext
-	network := &TCPNetwork{ctx: ctx, dial: dial, addresses: addresses, connections: make([]*Connection, len(addresses))}
-	for server, address := range addresses {
-		if stream, err := dial(ctx, "tcp", address); err == nil {
-			network.connections[server] = NewConnection(stream)
-		}
-	}
-	return network
+// outageErrors are the errors of a connection to a server that is down, restarting or unreachable.
+var outageErrors = []error{
+	syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.ECONNABORTED, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF,
+	syscall.ETIMEDOUT, syscall.EHOSTUNREACH, syscall.EHOSTDOWN, syscall.ENETUNREACH,
+}
+
+// DialAvailable is Dial for addresses that are known to be right. The connection to a server that is down counts as lost, so the next
+// request to it reconnects. Any other error, such as EMFILE, is returned.
+func (k *Key) DialAvailable(ctx context.Context, addresses []string) (*TCPNetwork, error) {
+	return dialServers(ctx, addresses, (&tls.Dialer{Config: k.config}).DialContext, outageErrors...)
 }
