@@ -83,8 +83,9 @@ func OpenEvaluator(g *persistence.Graph, spec job.Spec, environment job.Environm
 func (e *Evaluator) shareOutcomes(spec job.Spec, table job.Table) {
 	if !spec.Options.DisableSharedTable {
 		e.table = table
-		// The trace's hash covers its checker.
-		e.keyPrefix = digest.HashBytes(fmt.Appendf(nil, "%s %s %s %s", explore.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
+		// The trace's hash covers its checker. Earlier releases also store the outcomes of images that add coverage.
+		const format = "%s without coverage %s %s %s"
+		e.keyPrefix = digest.HashBytes(fmt.Appendf(nil, format, explore.OutcomeFormat, spec.Trace, spec.Target, spec.Options.Contract))
 	}
 }
 

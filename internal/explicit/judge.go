@@ -83,17 +83,30 @@ func (j *targetJudge) closeTarget(client *protocol.Client) {
 	j.cpuSeconds += client.GetCPUSeconds()
 }
 
+// coverageSource is a Judge whose tasks can add coverage, which an outcome does not hold.
+type coverageSource interface {
+	// listCoverage returns what the tasks have added for all images so far.
+	listCoverage() (report.Coverage, error)
+}
+
+func (j *targetJudge) listCoverage() (report.Coverage, error) {
+	if j.client == nil {
+		return nil, nil
+	}
+	values, err := j.client.GetCoverage()
+	return explore.ConvertCoverage(values), err
+}
+
 // addCoverage adds to summary what the tasks of a target have added for the images that judge has evaluated.
 func addCoverage(summary *report.Summary, judge Judge) error {
-	if checking, isChecker := judge.(*checkerJudge); isChecker {
-		summary.AddCoverage(checking.runner.ListCoverage()...)
+	if target, isTarget := judge.(*targetJudge); isTarget && target.client != nil {
+		summary.Merge(target.client.SummarizeDeclarations())
 	}
-	target, isTarget := judge.(*targetJudge)
-	if !isTarget || target.client == nil {
+	source, isSource := judge.(coverageSource)
+	if !isSource {
 		return nil
 	}
-	summary.Merge(target.client.SummarizeDeclarations())
-	values, err := target.client.GetCoverage()
-	summary.AddCoverage(explore.ConvertCoverage(values)...)
+	coverage, err := source.listCoverage()
+	summary.AddCoverage(coverage...)
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -102,6 +103,8 @@ func (j *checkerJudge) JudgeImages(ctx context.Context, probes []persistence.Set
 func (j *checkerJudge) Replay(ctx context.Context, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
 	return checker.Replay(ctx, j.environment, j.graph, crash, directory)
 }
+
+func (j *checkerJudge) listCoverage() (report.Coverage, error) { return j.runner.ListCoverage(), nil }
 
 func (j *checkerJudge) Close() float64 {
 	if j.runner == nil {

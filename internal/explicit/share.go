@@ -40,6 +40,8 @@ type sharing struct {
 	unstored []*imageRecord
 	hints    hints
 	hitCount int64
+	// hasCoverage is whether some replay has added coverage. A hit would omit that, so no further outcome is stored.
+	hasCoverage bool
 	// judgeTime is the time of all replays, and waitTime that of the optional waits for the table.
 	judgeTime, waitTime time.Duration
 }
@@ -213,8 +215,15 @@ func (e *Evaluator) judgeBatch(ctx context.Context, batch []*imageRecord) error 
 			return &protocol.TargetError{Message: "the target returned an outcome that does not match the trace"}
 		}
 	}
-	if e.table != nil {
-		e.unstored = append(e.unstored, batch...)
+	if e.table == nil || e.hasCoverage {
+		return nil
 	}
+	if source, isSource := e.judge.(coverageSource); isSource {
+		coverage, err := source.listCoverage()
+		if e.hasCoverage = len(coverage) > 0; e.hasCoverage || err != nil {
+			return err
+		}
+	}
+	e.unstored = append(e.unstored, batch...)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // The tests in this file run on the fake clock of package synctest.
@@ -151,6 +152,43 @@ func TestClaimsOfADeadUnitCostAtMostTheirReplayTime(t *testing.T) {
 		judgeAllStates(t, e, states)
 		if actual, limit := time.Since(startTime), 2*250*replayTime+pollInterval; actual > limit || e.replayCount != 250 {
 			t.Errorf("the unit took %s for %d replays, expected at most %s for 250", actual, e.replayCount, limit)
+		}
+	})
+}
+
+// labelJudge adds coverage for the image labelImage.
+type labelJudge struct {
+	randomJudge
+	labelImage digest.Hash
+	coverage   report.Coverage
+}
+
+func (j *labelJudge) JudgeImages(ctx context.Context, probes []persistence.Set) ([]explore.Outcome, error) {
+	if slices.ContainsFunc(probes, func(probe persistence.Set) bool { return j.builder.Hash(probe) == j.labelImage }) {
+		j.coverage = report.Coverage{{Kind: report.UnmarkedLabels, Items: []string{"saved 2"}}}
+	}
+	return j.randomJudge.JudgeImages(ctx, probes)
+}
+
+func (j *labelJudge) listCoverage() (report.Coverage, error) { return j.coverage, nil }
+
+func TestCoverageDoesNotDependOnTheSharedTable(t *testing.T) {
+	g, states := drawDistinctStates(t, 40)
+	synctest.Test(t, func(t *testing.T) {
+		for _, batchSize := range []int{1, len(states)} {
+			table, builder := newLossyTable(1), image.NewBuilder(g)
+			for jobIndex := range 3 {
+				judge := &labelJudge{randomJudge: randomJudge{graph: g, builder: builder}, labelImage: builder.Hash(states[20])}
+				e, summary := newSharingEvaluator(g, table), report.Summary{}
+				e.judge = judge
+				for batch := range slices.Chunk(states, batchSize) {
+					judgeAllStates(t, e, batch)
+				}
+				if err := addCoverage(&summary, judge); err != nil || !summary.Coverage.HasKind(report.UnmarkedLabels) {
+					t.Errorf("batch size %d: job %d has the coverage %v and the error %v, expected the label", batchSize, jobIndex, summary.Coverage, err)
+				}
+				e.Close()
+			}
 		}
 	})
 }
