@@ -26,21 +26,49 @@ const (
 // ledgerQuota bounds the bytes of the ledger, which every coordinator has in memory. A measurement encodes the whole ledger,
 // so the leader makes one only when the growth since the last could exceed a limit.
 type ledgerQuota struct {
-	// growthBytes bounds what all applied and admitted commands have added since sizes was measured.
+	// growthBytes bounds what all applied commands and admitted results have added since sizes was measured.
 	growthBytes atomic.Int64
 
 	mutex      sync.Mutex
 	sizes      ledger.Sizes
 	measuredAt time.Time
+	// pending bounds what the admitted submissions will add. No measurement has it before their commands are applied.
+	pending ledger.Sizes
 }
 
-// reserveBytes returns nil if totalBytes more keep the cluster within the given percentage of its limit, and the excessBytes
-// among them developer.
-func (s *Server) reserveBytes(developer string, totalBytes, excessBytes, percentage int64) error {
-	quota, totalLimit := &s.machine.quota, s.config.LedgerBytes/100*percentage
-	developerLimit := totalLimit / developerShareDivisor
+// addPendingBytes requires q.mutex.
+func (q *ledgerQuota) addPendingBytes(developer string, totalBytes, excessBytes int64) {
+	if q.pending.Excess == nil {
+		q.pending.Excess = map[string]int64{}
+	}
+	q.pending.Total += totalBytes
+	if q.pending.Excess[developer] += excessBytes; q.pending.Excess[developer] == 0 {
+		delete(q.pending.Excess, developer)
+	}
+}
+
+// reserveBytes is checkQuota for a submission. The caller must call release once its command is applied or abandoned.
+func (s *Server) reserveBytes(developer string, totalBytes, excessBytes, percentage int64) (release func(), _ error) {
+	quota := &s.machine.quota
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
+	if err := s.checkQuota(developer, quota.pending.Total+totalBytes, quota.pending.Excess[developer]+excessBytes, percentage); err != nil {
+		return nil, err
+	}
+	quota.addPendingBytes(developer, totalBytes, excessBytes)
+	return func() {
+		quota.mutex.Lock()
+		defer quota.mutex.Unlock()
+		quota.addPendingBytes(developer, -totalBytes, -excessBytes)
+		quota.growthBytes.Add(totalBytes)
+	}, nil
+}
+
+// checkQuota returns nil if totalBytes more keep the cluster within the given percentage of its limit, and the excessBytes
+// among them developer. It requires the quota's mutex.
+func (s *Server) checkQuota(developer string, totalBytes, excessBytes, percentage int64) error {
+	quota, totalLimit := &s.machine.quota, s.config.LedgerBytes/100*percentage
+	developerLimit := totalLimit / developerShareDivisor
 	getExcess := func(growthBytes int64) error {
 		const format = "the %s would have %d MiB in the ledger, limit is %d MiB; they keep that space until the end of their retention"
 		if size := quota.sizes.Excess[developer] + growthBytes + excessBytes; size > developerLimit {
@@ -57,25 +85,21 @@ func (s *Server) reserveBytes(developer string, totalBytes, excessBytes, percent
 		quota.growthBytes.Add(-growthBytes)
 		quota.measuredAt = time.Now()
 	}
-	err := getExcess(0)
-	if err == nil {
-		quota.growthBytes.Add(totalBytes)
-	}
-	return err
+	return getExcess(0)
 }
 
 // admitSubmission returns the refusal of the new jobs of request, if any, or an error if even its entries do not fit. New jobs
-// leave a quarter of each limit to the results of the accepted ones.
-func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (refusal *api.Error, _ error) {
+// leave a quarter of each limit to the results of the accepted ones. release is that of reserveBytes.
+func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (refusal *api.Error, release func(), err error) {
 	requestBytes := int64(len(codec.MustMarshal(request)))
 	var excessBytes int64
 	copiedBytes := readLedger(s.machine, func(state *ledger.Ledger) (totalBytes int64) {
 		totalBytes, excessBytes = state.EstimateCopiedBytes(developer, request, s.build)
 		return totalBytes
 	})
-	err := s.reserveBytes(developer, requestBytes+copiedBytes, requestBytes+excessBytes, 75)
+	release, err = s.reserveBytes(developer, requestBytes+copiedBytes, requestBytes+excessBytes, 75)
 	if err == nil {
-		return nil, nil
+		return nil, release, nil
 	}
 	refusal = &api.Error{Code: api.Refused, Message: err.Error(), RetryAfter: quotaRetryDelay}
 	percentage := int64(100)
@@ -83,17 +107,21 @@ func (s *Server) admitSubmission(developer string, request api.SubmitRequest) (r
 		percentage = rejectionPercentage
 	}
 	entryBytes := requestBytes + int64(len(request.Submissions)*len(refusal.Message))
-	if s.reserveBytes(developer, entryBytes, entryBytes, percentage) != nil {
-		return nil, refusal
+	if release, err = s.reserveBytes(developer, entryBytes, entryBytes, percentage); err != nil {
+		return nil, nil, refusal
 	}
-	return refusal, nil
+	return refusal, release, nil
 }
 
 // admitResult returns an error that counts as a failure of the unit, so that its job becomes incomplete and can be resumed.
 func (s *Server) admitResult(developer string, request api.CompleteRequest) error {
 	resultBytes := int64(len(codec.MustMarshal(request)))
-	if err := s.reserveBytes(developer, resultBytes, resultBytes, 100); err != nil {
+	quota := &s.machine.quota
+	quota.mutex.Lock()
+	defer quota.mutex.Unlock()
+	if err := s.checkQuota(developer, resultBytes, resultBytes, 100); err != nil {
 		return api.NewError(api.Invalid, "%v", err)
 	}
+	quota.growthBytes.Add(resultBytes)
 	return nil
 }
