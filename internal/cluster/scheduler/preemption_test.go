@@ -10,6 +10,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/test/testutil"
 )
 
 const (
@@ -177,4 +178,45 @@ func TestLongUnitOfTheClaimantDoesNotExtendAFirstTurn(t *testing.T) {
 			t.Errorf("after a unit of %s, bob's first turn has lasted %s, expected above 0 and at most %s", unitDuration, turn, shareTimeout)
 		}
 	}
+}
+
+// runUntilSlotCount returns the time until developer has slotCount slots, or a minute.
+func (s *slotSimulation) runUntilSlotCount(developer string, slotCount int) time.Duration {
+	startTime := s.now
+	for s.countSlots(developer) != slotCount && s.now-startTime < time.Minute {
+		s.runFor(simulationStep)
+	}
+	return s.now - startTime
+}
+
+func checkWait(wait time.Duration) error {
+	if wait > shareTimeout {
+		return fmt.Errorf("ada has waited %s for a slot, expected at most %s", wait, shareTimeout)
+	}
+	return nil
+}
+
+func TestWaitBehindFirstTurnsIsBoundedAfterALongUnit(t *testing.T) {
+	s := newSlotSimulation(t, 1)
+	s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
+	s.submitJobs("ada", "night", 4, 4*time.Second)
+	s.runFor(5 * time.Second)
+	for index := range 5 {
+		s.submitJobs(fmt.Sprint(index), "night", 1, time.Hour)
+	}
+	s.runUntilSlotCount("ada", 0)
+	testutil.ExpectKnownBug(t, "a developer with a long unit waits over 5 s behind first turns", checkWait(s.runUntilSlotCount("ada", 1)))
+}
+
+func TestFirstTurnDoesNotWaitForADoubledTurn(t *testing.T) {
+	s := newSlotSimulation(t, 1)
+	s.heartbeatInterval = api.BusyHeartbeatInterval.Round(simulationStep)
+	s.submitJobs("cyd", "night", 100, simulationStep)
+	s.submitJobs("bob", "night", 1, time.Hour)
+	for range 4 {
+		s.runUntilSlotCount("bob", 0)
+		s.runUntilSlotCount("bob", 1)
+	}
+	s.submitJobs("ada", "night", 1, time.Second)
+	testutil.ExpectKnownBug(t, "a first turn waits for the doubled turn of a long unit", checkWait(s.runUntilSlotCount("ada", 1)))
 }
