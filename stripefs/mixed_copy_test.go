@@ -1,7 +1,9 @@
 package stripefs_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/sdk/disk"
@@ -34,6 +36,60 @@ func TestFileByFileCopyOfRunningServerIsRefused(t *testing.T) {
 	cluster.repairDisks()
 	runCalls(t, stripefs.NewClient(cluster), newSyncedWriteCall("/file", 0, 1<<20))
 	cluster.recoverDisks()
+}
+
+// The metadata servers are copied before the removal of /file, and one storage server after it.
+func TestCopyWithNameOfDeletedChunksIsRefused(t *testing.T) {
+	t.Parallel()
+	unlink, syncDirectory := newPathCall((*stripefs.Client).Unlink, "/file"), newPathCall((*stripefs.Client).SyncDirectory, "/")
+	for name, calls := range map[string][]clientCall{
+		"unlink":    {unlink, syncDirectory},
+		"sync":      {unlink, (*stripefs.Client).SyncAll},
+		"overwrite": {newCreateCall("/new"), newRenameCall("/new", "/file"), syncDirectory},
+	} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		runCalls(t, stripefs.NewClient(cluster), newWideCreateCall("/file"), newWriteCall("/file", 0, 1<<20), (*stripefs.Client).SyncAll)
+		swapDisks := cluster.copyDisks(allServers[:stripefs.ServerCount-1]...)
+		runCalls(t, stripefs.NewClient(cluster), calls...)
+		swapDisks()
+		if stripefs.CheckDiskAges(cluster.listDisks()) == nil {
+			t.Errorf("%s: the copies are accepted, expected a refusal", name)
+		}
+		swapDisks()
+		cluster.recoverDisks()
+	}
+}
+
+// A program has listed a directory of server, and has copied everything else. The calls then remove a listed path.
+func TestCopyOfAllServersThatOverlapsRemovalIsRefused(t *testing.T) {
+	t.Parallel()
+	unlink, syncDirectory := newPathCall((*stripefs.Client).Unlink, "/file"), newPathCall((*stripefs.Client).SyncDirectory, "/")
+	for name, scenario := range map[string]struct {
+		server  int
+		pattern string
+		calls   []clientCall
+	}{
+		"rename": {0, "/directories/*/file", []clientCall{newRenameCall("/file", "/renamed")}},
+		"unlink": {stripefs.ServerCount - 1, "/chunks/*", []clientCall{unlink, syncDirectory}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startFaultyCluster(t, stripefs.DefaultModel)
+			runCalls(t, stripefs.NewClient(cluster), newWideCreateCall("/file"), newWriteCall("/file", 0, 1<<20), (*stripefs.Client).SyncAll)
+			expected, swapDisks := describeTree(t, stripefs.NewClient(cluster), "/"), cluster.copyDisks(allServers...)
+			runCalls(t, stripefs.NewClient(cluster), scenario.calls...)
+			swapDisks()
+			prefix, suffix, _ := strings.Cut(scenario.pattern, "/*")
+			local := cluster.disks[scenario.server]
+			requireNoError(t, local.Unlink(prefix+"/"+testutil.RequireValue(local.List(prefix))(t)[0]+suffix))
+			var violation error
+			if stripefs.CheckDiskAges(cluster.listDisks()) == nil {
+				if cluster.repairDisks(); describeTree(t, stripefs.NewClient(cluster), "/") != expected {
+					violation = errors.New("the copy is accepted, and lacks the name or bytes of a synced file")
+				}
+			}
+			testutil.ExpectKnownBug(t, "a file-by-file copy of all running servers that overlaps a rename or a deletion is accepted", violation)
+		})
+	}
 }
 
 // After each disk call, a power loss keeps only what the model forces to persist.

@@ -21,8 +21,8 @@ type syncCounter struct {
 }
 
 // storeSyncCounts follows each request. It returns no error, because the request's own changes are durable: the next request
-// repeats a failed count.
-func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope) {
+// repeats a failed count. The learned counts wait for the next own one, unless recordsLearnedCounts is true.
+func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope, recordsLearnedCounts bool) {
 	if !s.countsSyncs || s.backup == nil && !s.isActive || !s.hasKnownToken(envelope) {
 		return
 	}
@@ -38,7 +38,7 @@ func (s *restartableServer) storeSyncCounts(envelope *requestEnvelope) {
 	s.learnedSyncCounts[s.index] = 0
 	if record.SyncCounts = record.SyncCounts.mergeWith(s.learnedSyncCounts); s.hasUncountedSync {
 		record.SyncCounts[s.index]++
-	} else if record == s.record || envelope.Command != confirmSyncCommand && envelope.Command != updateBackupCommand {
+	} else if record == s.record || !recordsLearnedCounts {
 		return
 	}
 	if s.storeRecordOrDiscardBoot(record) != nil {

@@ -1,6 +1,6 @@
 # A file-by-file copy of a running server was accepted
 
-- **Status:** fixed for a copy by one program, in any order of files. Open for one that a second command completes without the files that have changed.
+- **Status:** fixed for a copy of one server by one program, in any order of files; see stripefs-copy-of-all-servers.md for all 12. Open for one that a second command completes without the files that have changed.
 - **Found by:** the review of the fix in stripefs-snapshot-accepted.md.
 - **Symptom:** a program copies `/chunks`, a job writes and syncs, and the program copies `/format`. The copy has the current count, and serves the earlier bytes,
   or zeros for a chunk that it lacks. With `cp -a` paused during a job, b8e0d463 returned wrong bytes for all 10 files that the job had synced.
