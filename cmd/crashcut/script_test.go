@@ -37,6 +37,8 @@ func TestCheckThatCannotFailIsAnError(t *testing.T) {
 	w.requireScriptOutput(markingWorkload+"def check(io): return [p for p in ['/a'] if not io.exists(p)]", 5, "job.star:4: check returned a list")
 	w.requireScriptOutput(markingWorkload+"def restart(io): return io.exists('/a')", 5, "job.star:4: restart returned False")
 	w.requireScriptOutput(markingWorkload+"def restart(io): return None if io.exists('/a') else 'lost'", 5, "job.star:4: restart returned a string")
+	w.requireScriptOutput(markingWorkload+"def restart(io): return 'found %s' % io.list_dir('/')", 5, "job.star:4: restart returned a string")
+	w.requireScriptOutput(markingWorkload+"def restart(io): return ','.join(io.list_dir('/')) if io.exists('/') else 'lost'", 0, "PASSED")
 	w.requireScriptOutput(markingWorkload+"def restart(io): return io.list_dir('/')", 0, "PASSED")
 	w.requireScriptOutput(markingWorkload+"def check(io): io.exists('/a') and b''.startswith(b'')", 5, "job.star:4: bytes has no .startswith")
 	w.requireScriptOutput(markingWorkload+"def verify(io): fail()", 2, "job.star:4: verify is never called")

@@ -88,6 +88,8 @@ func New(loaded *script.Script, recorded trace.Indexed, fileSystem fsview.FileSy
 		accumulatingFunctions: findAccumulatingFunctions(loaded),
 		marks:                 indexMarks(recorded.Trace), blobs: newBlobStore(recorded), program: lazy.NewProgram(loaded, eagerLimit),
 	}
+	// Real servers may lack a state of the contract graph. A verdict there is a suspect, and an error once an execution has it.
+	_, c.program.FailsOnVerdict = fileSystem.(interface{ IsContractGraph() })
 	c.usage.misspelled, c.usage.unmarked = map[string]error{}, map[string]error{}
 	c.usage.exemptions, c.usage.findExemption = map[string]labelExemption{}, c.newSpellingTest(recorded.Trace)
 	c.isSetupOnly = recorded.Execution.Index > 0 && len(recorded.Events) == 0

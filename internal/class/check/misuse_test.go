@@ -30,7 +30,10 @@ func TestOnlyReachableMistakesAreErrors(t *testing.T) {
 		{body: `return {name: "short" for name in io.list_dir("/") if io.size("/log") == 0}`, expectedError: "check returned a dict"},
 		{body: `return set([name for name in io.list_dir("/") if io.size("/log") == 0])`, expectedError: "check returned a set"},
 		{body: `return count_others("d")`, expectedError: "check returned an integer"},
-		{body: `io.for_each([0], lambda io, offset: [[io.holds("/log", offset, "d")]])`, expectedError: "lambda returned a list"},
+		{body: `io.for_each([0], list_results)`, expectedError: "list_results returned a list"},
+		{body: `io.for_each([0], lambda io, offset: io.holds("/log", offset, "d"))`, expectedError: "lambda returned False"},
+		{body: `io.for_each([0], lambda io, item: io.size("/log") + 1 or fail("empty"))`},
+		{body: `io.for_each([0], lambda io, item: json.decode('{"step": [1]}')["step"])`},
 		{body: `sizes.append(sizes); return sizes`, expectedError: "check returned a list"},
 		{body: `return [index for index in [0] if io.size("/log") < 0]`},
 		{body: `return count_pages("d") + count_others("d") - COUNT`},
@@ -51,6 +54,8 @@ func TestOnlyReachableMistakesAreErrors(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(appendingWorkload, 14, `"d" * 4095`, prologue+test.body+`
 def has_pages(io, count):
     return io.size("/log") > 4096 * count
+def list_results(io, offset):
+    return [[io.holds("/log", offset, "d")]]
 CALLBACKS = [lambda io, offset: io.expect("/log", offset, "d")]`), workload.Options{})
 			result := f.findClasses(false, 0)
 			err := f.program.Oracle[len(f.program.Oracle)-1].Validate()

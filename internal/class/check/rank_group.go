@@ -113,7 +113,9 @@ func (g *RankGroup) admitResult(key string, result lazy.Result) bool {
 	if g == nil {
 		return true
 	}
-	if g.isDependent = g.isDependent || len(result.Abandoned) > 0; g.owner != ownership.Shared {
+	// The verdict may be due to a restart that the group has skipped.
+	hasVerdict := key == sequentialKey && len(result.IgnoredVerdicts) > 0
+	if g.isDependent = g.isDependent || len(result.Abandoned) > 0 || hasVerdict; g.owner != ownership.Shared {
 		g.taskOwners[key] = g.owner
 	}
 	if g.owner != ownership.Shared && g.hasOwner(g.owner) {

@@ -91,8 +91,12 @@ func (c *Check) GetPhasesWithRestart(restart Restart) []task.Phase {
 		err := restart.Interpret(fsview.View{Context: context, FileSystem: c.fileSystem}, func(result starlark.Value) {
 			verdict = cmp.Or(verdict, c.program.DescribeVerdict(restart.Function, result, true))
 		})
-		if err == nil {
-			c.usage.recordScriptError(describeIgnoredResult(restart.Function.Name(), restart.Function.Position(), verdict))
+		if misuse := describeIgnoredResult(restart.Function.Name(), restart.Function.Position(), verdict); err == nil && misuse != nil {
+			if c.program.FailsOnVerdict {
+				err = &task.Failure{Damage: DamageRestartFailed, Message: misuse.Error()}
+			} else {
+				c.usage.recordScriptError(misuse)
+			}
 		}
 		if _, isFailure := errors.AsType[*task.Failure](err); isFailure {
 			context.Insert(restartPhaseName, "")
@@ -124,7 +128,7 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 		call := lazy.Call{Function: restart.Function, View: c.newView(context), Host: lazyHost{c, context, 0}, Filter: restart.Group.getFilter()}
 		options := lazy.RestartOptions{ValidateCreate: restart.ValidateCreate, SaveCheckpoint: restart.SaveCheckpoint}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
-		if restart.Group != nil && len(result.Failures)+len(result.Abandoned) > 0 {
+		if restart.Group != nil && (len(result.Failures)+len(result.Abandoned) > 0 || hasFeasibleVerdict(symbolic, result)) {
 			restart.Group.isDependent = true
 			return
 		}
@@ -134,6 +138,11 @@ func (c *Check) evaluateRestart(context task.Context, restart Restart) {
 		}
 		context.(task.OverlayContext).SetOverlay(restartOutcome{overlay: overlay, hasFailed: hasFailed, group: restart.Group})
 	})
+}
+
+// hasFeasibleVerdict reports whether result voids its group of ranks: the verdict may be due to a restart that the group has skipped.
+func hasFeasibleVerdict(symbolic task.Symbolic, result lazy.Result) bool {
+	return slices.ContainsFunc(result.IgnoredVerdicts, func(verdict lazy.IgnoredVerdict) bool { return symbolic.IsFeasible(verdict.Path) })
 }
 
 // reportRestartFailures reports the failures, the coverage and the ignored verdicts of result, and returns the union of the failures.

@@ -57,7 +57,7 @@ func (c *Check) evaluateSecondCrash(context task.Context, restart Restart, crash
 		}
 		result, overlay := c.program.EvaluateRestart(symbolic, call, restart.ArgumentLists, options)
 		outcome := restartOutcome{overlay: overlay, hasFailed: task.Always, group: group, crash: crash}
-		if group != nil && (group.isDependent || result.HasExceededStepShare) {
+		if group != nil && (group.isDependent || result.HasExceededStepShare || hasFeasibleVerdict(symbolic, result)) {
 			crash.ReportDependence()
 			context.(task.OverlayContext).SetOverlay(outcome)
 			return

@@ -9,6 +9,7 @@ import (
 
 	"go.starlark.net/syntax"
 
+	"lakemoor.example/crashcut/internal/class/lazy"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/sdk/task"
 )
@@ -32,8 +33,7 @@ func describeIgnoredResult(name string, position syntax.Position, description st
 	if description == "" {
 		return nil
 	}
-	return fmt.Errorf("%s: %s returned %s, but results are ignored; call fail(message) to fail a state",
-		script.FormatSource(position), name, description)
+	return fmt.Errorf("%s: %s", script.FormatSource(position), lazy.FormatVerdict(name, description))
 }
 
 func (u *usageLog) recordScriptError(err error) {

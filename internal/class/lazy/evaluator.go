@@ -105,7 +105,9 @@ type Spawn struct {
 
 // Program holds what the calls of one script share. It is safe for concurrent use.
 type Program struct {
-	eagerLimit int
+	// FailsOnVerdict puts a verdict of restart or of a sequential call in Result.Failures, and not in Result.IgnoredVerdicts.
+	FailsOnVerdict bool
+	eagerLimit     int
 
 	mutex       sync.Mutex
 	definitions map[string]*resolve.Function

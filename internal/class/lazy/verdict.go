@@ -20,13 +20,72 @@ var verdictDescriptions = map[string]string{
 	"tuple": "a tuple that is not empty", "dict": "a dict that is not empty", "set": "a set that is not empty",
 }
 
-// describeVerdictType returns "" if no value of typeName is a verdict. A restart may return the state that it has recovered, which
-// check can then use.
-func describeVerdictType(typeName string, isRestart bool) string {
-	if isRestart && typeName != "bool" && typeName != "string" {
+// describeVerdictValue returns "" if result, which has the type typeName, is no verdict of definition in any state. A restart may return
+// the state that it has recovered, which check can then use. A lambda cannot discard the data that it has read.
+func describeVerdictValue(definition *resolve.Function, result value, typeName string, isRestart bool) string {
+	switch {
+	case typeName == "bool":
+	case typeName == "string":
+		if isRestart && !mayReturnMessage(definition, result) {
+			return ""
+		}
+	case isRestart || definition != nil && definition.Name == "lambda":
 		return ""
 	}
 	return verdictDescriptions[typeName]
+}
+
+// mayReturnMessage reports whether a return statement of definition has result as a literal, or formats a literal.
+func mayReturnMessage(definition *resolve.Function, result value) (isFound bool) {
+	if definition == nil {
+		return false
+	}
+	for _, statement := range definition.Body {
+		syntax.Walk(statement, func(node syntax.Node) bool {
+			if returned, isReturn := node.(*syntax.ReturnStmt); isReturn {
+				isFound = isFound || isMessage(returned.Result, result)
+			}
+			_, isNested := node.(*syntax.DefStmt)
+			return !isNested
+		})
+	}
+	return isFound
+}
+
+// isMessage is mayReturnMessage for the expression of one statement, which may be nil.
+func isMessage(expression syntax.Expr, result value) bool {
+	switch expression := expression.(type) {
+	case *syntax.Literal:
+		text, isString := result.(starlark.String)
+		return isString && expression.Value == string(text)
+	case *syntax.ParenExpr:
+		return isMessage(expression.X, result)
+	case *syntax.CondExpr:
+		return isMessage(expression.True, result) || isMessage(expression.False, result)
+	case *syntax.CallExpr:
+		method, isMethod := expression.Fn.(*syntax.DotExpr)
+		return isMethod && method.Name.Name == "format" && beginsWithLiteral(method.X)
+	case *syntax.BinaryExpr:
+		if expression.Op == syntax.AND || expression.Op == syntax.OR {
+			return isMessage(expression.X, result) || isMessage(expression.Y, result)
+		}
+		return beginsWithLiteral(expression)
+	}
+	return false
+}
+
+// beginsWithLiteral reports whether expression is a string literal, or the leftmost operand of its operators + and % is one.
+func beginsWithLiteral(expression syntax.Expr) bool {
+	if binary, isBinary := expression.(*syntax.BinaryExpr); isBinary {
+		return (binary.Op == syntax.PLUS || binary.Op == syntax.PERCENT) && beginsWithLiteral(binary.X)
+	}
+	literal, isLiteral := expression.(*syntax.Literal)
+	return isLiteral && literal.Token == syntax.STRING
+}
+
+// FormatVerdict returns the message for a result of the function name that Program.DescribeVerdict has given description.
+func FormatVerdict(name, description string) string {
+	return name + " returned " + description + ", but results are ignored; call fail(message) to fail a state"
 }
 
 // DescribeVerdict returns "" unless result, which function has returned in the stock interpreter, is a verdict.
@@ -40,10 +99,10 @@ func (p *Program) DescribeVerdict(function *starlark.Function, result starlark.V
 	default:
 		isVerdict = bool(result.Truth())
 	}
-	if !isVerdict || returnsFileData(p.definitions[function.Position().String()]) {
+	if !isVerdict {
 		return ""
 	}
-	return describeVerdictType(result.Type(), isRestart)
+	return describeVerdictValue(p.definitions[function.Position().String()], result, result.Type(), isRestart)
 }
 
 // hasInformativeElement reports whether v is, or holds in lists and tuples, a value other than None and True. A comprehension over
@@ -80,23 +139,6 @@ func (e *evaluator) testInformativeElement(v value, depth int) condition {
 	return e.Or(witnesses...)
 }
 
-// returnsFileData reports whether definition is a lambda, which cannot discard its result, that only reads or decodes a file.
-func returnsFileData(definition *resolve.Function) bool {
-	if definition == nil || definition.Name != "lambda" {
-		return false
-	}
-	statement, isReturn := definition.Body[0].(*syntax.ReturnStmt)
-	if !isReturn {
-		return false
-	}
-	call, isCall := statement.Result.(*syntax.CallExpr)
-	if !isCall {
-		return false
-	}
-	method, isMethod := call.Fn.(*syntax.DotExpr)
-	return isMethod && slices.Contains([]string{"decode", "list_dir", "size"}, method.Name.Name)
-}
-
 // recordVerdict adds to Result.IgnoredVerdicts the result of function, which is restart, check or a callback, and returns that result.
 func (e *evaluator) recordVerdict(function, result value) value {
 	if result == starlark.None {
@@ -110,17 +152,20 @@ func (e *evaluator) recordVerdict(function, result value) value {
 		case *closure:
 			definition = function.definition
 		}
-		if definition == nil || returnsFileData(definition) {
+		if definition == nil {
 			return result
 		}
 		for _, current := range listCases(result) {
 			typeName := e.getSample(current.value).Type()
-			description := describeVerdictType(typeName, e.restart != nil)
+			description := describeVerdictValue(definition, current.value, typeName, e.restart != nil)
 			if description == "" || current.value == starlark.True {
 				continue
 			}
 			isVerdict := e.testWhere(current.condition, func() condition { return e.testVerdict(current.value, typeName) })
-			if e.simplifyCondition(isVerdict) != never {
+			if e.FailsOnVerdict && (e.restart != nil || e.call.IsSequential) {
+				e.position = definition.Pos
+				e.failWhere(isVerdict, FormatVerdict(definition.Name, description))
+			} else if e.simplifyCondition(isVerdict) != never {
 				e.result.IgnoredVerdicts = append(e.result.IgnoredVerdicts, IgnoredVerdict{
 					Path: append(slices.Clone(e.path.conditions), isVerdict), Name: definition.Name, Position: definition.Pos,
 					Description: description,

@@ -15,6 +15,9 @@ func (g *Graph) OpenFileSystem() fsview.FileSystem { return fileSystem{g} }
 
 type fileSystem struct{ *Graph }
 
+// IsContractGraph tells check.New that real servers may lack some states of f.
+func (fileSystem) IsContractGraph() {}
+
 func getID(node fsview.Node) uint64 {
 	id, _ := strconv.ParseUint(node.Handle, 16, 64) // getNode has formatted it.
 	return id

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -116,6 +117,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int
 		}
 		e.addFindings(findings)
 		e.EvaluationWork += work
+		e.addVerdictCauses(program)
 		return true, err
 	}
 	program.Oracle = slices.DeleteFunc(slices.Clone(program.Oracle), func(phase task.Phase) bool {
@@ -138,7 +140,29 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int
 	if known.Causes = append(known.Causes, causes...); len(causes) > 0 && !e.selector.isFixTrial() {
 		e.addFindings(explain.FindCausesForContract(table, result))
 	}
+	e.addVerdictCauses(program)
 	return err == nil && len(limits) == 0, nil
+}
+
+// addVerdictCauses confirms each of e.suspects at whose line the exploration of program has found a returned verdict. That is a failure
+// on the contract graph, and an error of the script in an execution. The job reports it when it explores the retained execution.
+func (e *evaluation) addVerdictCauses(program task.Program) {
+	for _, phase := range program.Oracle {
+		if phase.Validate == nil {
+			continue
+		}
+		err := phase.Validate()
+		if _, isVacuous := errors.AsType[task.VacuousCheckError](err); err == nil || isVacuous {
+			continue
+		}
+		for _, suspect := range e.suspects {
+			cause, known := confirm.Cause{Assertion: suspect.Assertion}, e.getKnowledge()
+			if strings.HasPrefix(err.Error(), suspect.Source+": ") && !slices.Contains(known.Causes, cause) {
+				known.Causes = append(known.Causes, cause)
+				e.addLimit(task.LimitError{Reason: err.Error()}) // The cause has no finding, which would prevent a pass.
+			}
+		}
+	}
 }
 
 // findErrorCause returns the cause of the first error of a rank in recorded: the failed call, and the one that races
