@@ -157,9 +157,9 @@ func (e *evaluation) addVerdictCauses(program task.Program) {
 		}
 		for _, suspect := range e.suspects {
 			cause, known := confirm.Cause{Assertion: suspect.Assertion}, e.getKnowledge()
-			if strings.HasPrefix(err.Error(), suspect.Source+": ") && !slices.Contains(known.Causes, cause) {
+			if reason, isAtSource := strings.CutPrefix(err.Error(), suspect.Source+": "); isAtSource && !slices.Contains(known.Causes, cause) {
 				known.Causes = append(known.Causes, cause)
-				e.addLimit(task.LimitError{Reason: err.Error()}) // The cause has no finding, which would prevent a pass.
+				e.addLimit(task.LimitError{Reason: reason, Source: suspect.Source}) // The cause has no finding, which would prevent a pass.
 			}
 		}
 	}
