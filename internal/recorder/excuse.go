@@ -68,20 +68,12 @@ func (e steppedExecution) listCausingTimeouts(rank *tracedRank) iter.Seq[*timeou
 	return func(yield func(*timeout) bool) {
 		for index := len(rank.timeouts) - 1; index >= 0; index-- {
 			candidate := &rank.timeouts[index]
-			if (!isRefusedCall || rank.isNextChange(candidate, rank.observations[end])) && !e.hasOtherCause(rank, candidate, end) &&
+			if (!isRefusedCall || candidate.changeCount == rank.observations[end].changeCount) && !e.hasOtherCause(rank, candidate, end) &&
 				!yield(candidate) {
 				return
 			}
 		}
 	}
-}
-
-// isNextChange reports whether t has changed nothing between the start of the last iteration of candidate and refused. If that
-// iteration has awaited the path of refused, its own changes do not count.
-func (t *tracedRank) isNextChange(candidate *timeout, refused observation) bool {
-	hasSamePath := func(index int) bool { return t.observations[index].path == refused.path }
-	return candidate.changeCount == refused.changeCount ||
-		candidate.loop != nil && candidate.loop.start.changeCount == refused.changeCount && slices.ContainsFunc(candidate.lastDecisive, hasSamePath)
 }
 
 // findCausingTimeout returns the first result of listCausingTimeouts whose limit alone causes the error of rank, or nil. Unless
@@ -142,7 +134,7 @@ func (e steppedExecution) listUntoleratedIDs(
 	}
 	isBounded := task.IsBounded || task.Sample != nil
 	if hasToleratedCalls := slices.ContainsFunc(callIDs, task.IsTolerated); isBounded || hasToleratedCalls {
-		needsRace, err := e.needsPartialResult(rank, candidate, hasToleratedCalls, runEarly, runProbe)
+		needsRace, err := e.needsPartialResult(rank, candidate, isBounded, hasToleratedCalls, runEarly, runProbe)
 		if err != nil || needsRace && hasToleratedCalls {
 			return nil, err
 		} else if needsRace {
@@ -180,8 +172,8 @@ func (e steppedExecution) listUnpassedTests(
 	return ids, nil
 }
 
-// precedesRefusedCall reports whether rank also makes its refused call if the loop of candidate waits for the other ranks. Unless
-// that loop changes files, another call with that path suffices. A loop whose other exit skips the call does not wait for it.
+// precedesRefusedCall reports whether rank also makes its refused call, or another with that path, if the loop of candidate
+// waits for the other ranks. A loop whose other exit skips the call does not wait for it.
 func (e steppedExecution) precedesRefusedCall(rank *tracedRank, candidate *timeout, runProbe probeFunction) (bool, error) {
 	refused, pauseStep := rank.observations[len(rank.observations)-1], rank.observations[candidate.start].steps[0]
 	probed, err := runProbe(pauseStep, newDelayRestriction(rank.index))
@@ -193,7 +185,7 @@ func (e steppedExecution) precedesRefusedCall(rank *tracedRank, candidate *timeo
 		if step.Rank != rank.index {
 			continue
 		}
-		if hasStep = true; step.Site == refused.site || probed.getStepPath(step) == refused.path && candidate.changeCount == refused.changeCount {
+		if hasStep = true; step.Site == refused.site || probed.getStepPath(step) == refused.path {
 			return true, nil
 		}
 	}
@@ -426,6 +418,10 @@ func (e steppedExecution) isAvoidedByHigherLimit(rank *tracedRank, ended *timeou
 	})
 	if err != nil || !probed.hasSucceeded() {
 		return false, err
+	}
+	// The further attempts may only have delayed the rank.
+	if loop := probed.ranks[rank.index].findLoop(ended.loop); loop == nil || loop.hasReachedLimit {
+		return false, nil
 	}
 	// Without this, the limit may be too low for every schedule.
 	early, err := rank.newDelayedProbe(ended.start, runProbe)()

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // A wait guards a later read if the rank reaches that read with the same local state and changes after a timeout as after a success.
@@ -100,6 +102,7 @@ func (e steppedExecution) findGuardedTest(rank *tracedRank, candidate *timeout, 
 			counterpart = -1
 		}
 		if counterpart >= 0 && slices.Contains(tests, index) && !observed.hasSameResult(delayed[counterpart]) &&
+			observed.changeCount == delayed[counterpart].changeCount &&
 			slices.Equal(rank.listChangesBefore(observed), probed.ranks[rank.index].listChangesBefore(delayed[counterpart])) {
 			guarded = index
 		}
@@ -125,8 +128,18 @@ func (e steppedExecution) findFirstSeenChange(rank *tracedRank, firstAttempt, te
 func (t *tracedRank) listChangesBefore(observed observation) (changes []string) {
 	for _, step := range t.recorder.stepper.steps[:observed.steps[0]] {
 		if step.Rank == t.index && step.isChange {
-			changes = append(changes, fmt.Sprintln(step.Site, step.Name, t.recorder.getStepPath(step)))
+			changes = append(changes, t.recorder.describeChange(step))
 		}
 	}
 	return changes
+}
+
+// describeChange returns the site of step and all arguments of its call.
+func (r *recorder) describeChange(step ClassStep) string {
+	description := fmt.Sprintln(step.Site, step.Name, r.getStepPath(step))
+	if step.Call == trace.None {
+		return description
+	}
+	call := &r.trace.Calls[step.Call]
+	return description + fmt.Sprintln(call.NewPath, call.Offset, xxh3.Hash(call.Data))
 }

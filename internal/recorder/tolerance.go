@@ -38,6 +38,8 @@ type timeoutIDs struct {
 	// byAttempt has an element for each call. It serves for an inferred limit, which may be the normal end of a loop that samples
 	// a result, or that reads until two results agree.
 	byAttempt []uint64
+	// byInferredResults is byResults for an inferred limit. The success of a loop with a counter must not match its real timeout.
+	byInferredResults uint64
 	// beforeLateResult is byResults for an error that precedes each further test of the awaited result. It also has the number of
 	// the rank's earlier timeouts of that call.
 	// callsBeforeLateResult is the same for byCalls.
@@ -64,6 +66,7 @@ func (e steppedExecution) getTimeoutIDs(rank *tracedRank, ended *timeout, rankIn
 	slices.Sort(results)
 	ids.byCalls = xxh3.HashString(prefix + fmt.Sprint(slices.Compact(calls)))
 	ids.byResults = xxh3.HashStringSeed(fmt.Sprint(slices.Compact(results)), ids.byCalls)
+	ids.byInferredResults = xxh3.HashStringSeed("inferred", ids.byResults)
 	earlierCount, lastCall := 0, describeAttempt(rank.observations[ended.end-1])
 	for _, earlier := range rank.timeouts {
 		if earlier.end <= ended.start && describeAttempt(rank.observations[earlier.end-1]) == lastCall {
@@ -89,7 +92,7 @@ func (e steppedExecution) listExcusingIDs(rank *tracedRank, ended *timeout, runE
 	lastTest, err := e.findLastTest(rank, ended, runEarly)
 	listed, callIDs = []uint64{ids.byResults, ids.hashMissedTest(rank.observations[ended.end : lastTest+1])}, []uint64{ids.byCalls}
 	if ended.isInferred {
-		callIDs = append(callIDs, ids.byAttempt...)
+		listed, callIDs = append(listed, ids.byInferredResults), append(callIDs, ids.byAttempt...)
 	}
 	if lastTest < ended.end {
 		callIDs = append(callIDs, ids.callsBeforeLateResult)
@@ -112,18 +115,20 @@ func (ids timeoutIDs) hashMissedTest(later []observation) uint64 {
 
 // needsPartialResult reports whether the error of rank after ended is gone if its attempts precede all changes that they have seen,
 // or any one of them. A quorum fails all the more with fewer results, whereas an assertion on the last result needs a race. Without
-// testsEachChange, it tries only the first change and those that overwrite another.
-// It also holds if rank has a race outside its waits, which may correlate with the results, or if no result ends the loop.
+// testsEachChange, it tries only the first change.
+// It also holds if rank has a race outside its waits, which may correlate with the results, if the loop has seen a transient state, or
+// if no result ends it.
 func (e steppedExecution) needsPartialResult(
-	rank *tracedRank, ended *timeout, testsEachChange bool, runEarly delayedProbe, runProbe probeFunction,
+	rank *tracedRank, ended *timeout, isBounded, testsEachChange bool, runEarly delayedProbe, runProbe probeFunction,
 ) (bool, error) {
 	start, lastRound := rank.findFirstAttempt(ended), rank.observations[ended.lastStart:ended.end]
-	// A first attempt can precede the loop, whose equal statement then overwrites its result.
+	// A first attempt can precede the loop, whose equal statement then overwrites its result. Only a complete search shows that
+	// the rank uses no copy of it.
 	isRepeated := func(attempt observation) bool {
 		earlier := rank.observations[start-1]
 		return earlier.hasSameRequest(attempt) && earlier.StatementHash == attempt.StatementHash
 	}
-	for count := 0; count < len(lastRound) && start > 0 && slices.ContainsFunc(lastRound, isRepeated); count++ {
+	for count := 0; !isBounded && count < len(lastRound) && start > 0 && slices.ContainsFunc(lastRound, isRepeated); count++ {
 		start--
 	}
 	for index, observed := range rank.observations {
@@ -144,16 +149,23 @@ func (e steppedExecution) needsPartialResult(
 	var seen []int
 	for _, attempt := range rank.observations[start:ended.end] {
 		for _, read := range e.listReads(attempt) {
-			seen = append(seen, slices.DeleteFunc(e.listConflicts(read), func(change int) bool { return change > read })...)
+			changes := e.listConflicts(read)
+			for index, change := range changes {
+				if change > read {
+					break
+				}
+				if slices.ContainsFunc(changes[index+1:], func(later int) bool { return schedule.HasConflict(e.accesses[change], e.accesses[later]) }) {
+					return true, nil
+				}
+				seen = append(seen, change)
+			}
 		}
 	}
 	slices.Sort(seen)
-	seen = slices.Compact(seen)
-	for index, change := range seen {
-		isOverwritten := func(earlier int) bool { return schedule.HasConflict(e.accesses[earlier], e.accesses[change]) }
-		if index > 0 && !testsEachChange && !slices.ContainsFunc(seen[:index], isOverwritten) {
-			continue
-		}
+	if seen = slices.Compact(seen); !testsEachChange {
+		seen = seen[:min(1, len(seen))]
+	}
+	for _, change := range seen {
 		probed, err := runProbe(change, newPreferenceRestriction(rank.index))
 		if err != nil {
 			return false, err
@@ -216,7 +228,7 @@ func (e steppedExecution) listToleratedIDs(rank *tracedRank, ended *timeout, ran
 	case ended.isRepetition || !ended.isInferred && !ended.isFutile:
 		return []uint64{ids.byResults}
 	case ended.isInferred:
-		return append(ids.byAttempt, ids.byResults)
+		return append(ids.byAttempt, ids.byInferredResults)
 	default:
 		return append(ids.byAttempt, ids.byResults, ids.byCalls)
 	}
@@ -284,7 +296,7 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 		return observed.path == late.path && describeAttempt(observed) == call
 	}
 	attempts := rank.observations[ended.lastStart:ended.end]
-	probed, err := runProbe(rank.observations[ended.start].steps[0], newStateRestriction(rank.index))
+	probed, err := runProbe(rank.observations[ended.start].steps[0], newDelayRestriction(rank.index))
 	if err != nil {
 		return noTolerance, err
 	}
@@ -296,7 +308,7 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 	if slices.ContainsFunc(attempts, isLateCall) {
 		if ended.loop == nil || !delayed.hasLaterLoop(ended.loop, isLateCall) {
 			return noTolerance, nil
-		} else if rank.hasLostWork(ended, delayed, isLateCall) {
+		} else if rank.hasLostWork(ended, delayed) {
 			return fullTolerance, nil
 		}
 		return toleranceUntilTest, nil
@@ -314,21 +326,16 @@ func (e steppedExecution) findTolerance(rank *tracedRank, ended *timeout, runPro
 	return fullTolerance, nil
 }
 
-// hasLostWork reports whether t, which repeats the wait of ended with the calls for which isLateCall holds, lacks something that the
-// success of ended has led to in delayed: a change of a file, or the local state at the next wait. A rank that waits more often
-// than delayed has retried that work instead.
-func (t *tracedRank) hasLostWork(ended *timeout, delayed *tracedRank, isLateCall func(observation) bool) bool {
+// hasLostWork reports whether t, which repeats the wait of ended, lacks a change of a file that the success of ended has led to in
+// delayed. A rank that waits more often than delayed, or makes an equal change later, has retried that work instead.
+func (t *tracedRank) hasLostWork(ended *timeout, delayed *tracedRank) bool {
 	if t.countRuns(ended.loop) > delayed.countRuns(ended.loop) {
 		return false
 	}
-	later := t.observations[ended.end:]
-	next := later[slices.IndexFunc(later, isLateCall)]
-	if next.StateHash != 0 && !slices.ContainsFunc(delayed.observations, next.hasSameState) {
-		return true
-	}
-	counts := t.countChanges()
-	for site, count := range delayed.countChanges() {
-		if counts[site] < count {
+	changes := t.listChangesBySite()
+	for site, expected := range delayed.listChangesBySite() {
+		isMissing := func(change string) bool { return !slices.Contains(changes[site], change) }
+		if len(changes[site]) < len(expected) && slices.ContainsFunc(expected, isMissing) {
 			return true
 		}
 	}
@@ -345,15 +352,15 @@ func (a *awaitState) countRuns(other *Loop) (count int) {
 	return count
 }
 
-// countChanges returns the number of steps with a change that t has made at each site.
-func (t *tracedRank) countChanges() map[Site]int {
-	counts := map[Site]int{}
+// listChangesBySite describes the steps with a change that t has made at each site.
+func (t *tracedRank) listChangesBySite() map[Site][]string {
+	changes := map[Site][]string{}
 	for _, step := range t.recorder.stepper.steps {
 		if step.Rank == t.index && step.isChange {
-			counts[step.Site]++
+			changes[step.Site] = append(changes[step.Site], t.recorder.describeChange(step))
 		}
 	}
-	return counts
+	return changes
 }
 
 // hasLaterLoop reports whether the loop of other, which belongs to another execution, runs again, before a matching observation.

@@ -2,7 +2,7 @@
 
 - **Found by:** the independent tests of timeouts at 3e5df520 and earlier.
 - **Symptom:** `FAILED` for a correct wait with two last tests, or with a test of another file; for a quorum with a first read before its loop,
-  markers that `rename` publishes, or results in a message; for a recursion in stages; for a heartbeat before a refused call; for a request in each attempt; for a loop
+  or results in a message; for a recursion in stages; for a request in each attempt; for a loop
   that needs its result twice; and for a marker that is removed during the last attempt. No verdict for `count < 1000 or fail(…)`.
 - **Cause:** a rank that passed the first test counted as tolerating the timeout. The other rules took a shape of the execution for a race, without trying it.
 - **Fix:**
@@ -11,7 +11,6 @@
   - A quorum is probed before each change that it has seen. Reads in a message and an equal statement before the loop are no other race. A message
     may differ by results that no condition selects. A recursion ends by a result if it makes fewer attempts than without any change.
   - A timeout is also premature if all ranks succeed once its last attempt waits for the next change, or once the probe extends its limit.
-  - The changes of a loop do not count against a refused call with the awaited path, if a success leads to that call too.
   - An assertion on a counter is rewritten as an `if`.
 - **Failed attempts:**
   - The result of the test in `hashMissedTest`, without the variables, passes `stale_input_in_a_stored_listing`.
@@ -22,8 +21,10 @@
   - A quorum of a loop without a counter passes `last_listing_of_a_loop_without_counter`, so `quorum_with_list_of_delays` stays a finding.
   - Any read of the polled path before the loop lets a bound cover `quorum_with_first_listing`.
   - Probes before only the first and the overwriting changes pass `assertion_on_count`.
+  - [Five more](schedules-timeout-exemptions-were-too-wide.md) were found later.
 - **Cost:** two or three executions per class whose `fail` follows a tolerated timeout, one per change that a quorum has seen, and one restart of the search. One encoding of the variables for each of
   up to 256 reads after a timeout.
 - **Test:** `last_tests_*`, `two_last_tests_*`, `quorum_*`, `request_in_*` and `wait_*` in `TestScriptsHaveTheirRankErrors`; `TestSearchFollowsTheRuleForTimeouts`;
   `TestRecursiveWaitWhoseStagesHaveEqualResultsIsNoFinding`; `TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding`; `TestLimitThatAnExpressionAssertsAddsNoExecution`.
-- **Open:** a loop that writes a heartbeat, or has no counter, guards no read. It makes the calls of a work loop with a stop flag.
+- **Open:** a loop that writes a heartbeat, or has no counter, guards no read. It makes the calls of a work loop with a stop flag. A heartbeat before a
+  refused call, and a quorum of markers that `rename` publishes, are findings.

@@ -11,12 +11,12 @@
 - **Fix:**
   - The result may not add changes of files to a loop that keeps reading.
   - If a loop works on with the result, a further probe lets its first attempt miss. A wait then needs one attempt more, and a work loop does not.
-  - A timeout is tolerated if the rank waits no more often than after a success, and lacks a change or has other variables.
+  - A timeout is tolerated if the rank waits no more often than after a success, and lacks a change of a file.
   - A probe that still has the error is searched for races that no probe has reversed yet. The probes repeat the changes in their recorded order, and
     one more delays a rank past the changes of all of its reads.
 - **Cost:** a correct loop without `break` that keeps reading, and changes a file once it has the result, is now a finding, as on 76ef93c. Its text is that
   of the work loop. The bounded searches of the scripts in `testdata/errors` need about 15% more executions.
 - **Test:** `work_loop_succeeds_once`, `work_loop_break_by_counter`, `work_loop_inner_retry`, `work_once_*`, `work_until_*`, `work_with_*` and `wait_rounds_*` in
   `TestScriptsHaveTheirRankErrors`; `TestBoundCoversAnErrorWhoseTimeoutIsToleratedOnlyAfterTwoReversals`.
-- **Open:** no probe reverses an earlier read with a change that would end the wait, although a later change can undo that one
-  (`TestBoundCoversAnErrorAfterAReadOfATransientMarker`). A bound of 2 also covers a `fail` that uses a copy of the listing before a quorum's loop. Not tried.
+- **Open:** work that stays in variables is [not compared](schedules-timeout-exemptions-were-too-wide.md). No probe reverses an earlier read with a change that would end the wait, although a later change can undo that one
+  (`TestBoundCoversAnErrorAfterAReadOfATransientMarker`). Not tried.

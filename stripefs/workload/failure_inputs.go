@@ -20,7 +20,7 @@ func (s *instrumentedScript) addFailureInputs(function *syntax.DefStmt) {
 				site := trace.Site{File: position.Filename(), Line: int(position.Line)}
 				hasOneReason, isKnown := s.hasOneReason[site]
 				s.failureInputs[site] = listInputLines(function, condition)
-				s.hasOneReason[site] = (hasOneReason || !isKnown) && onlyFormatsResults(function, node.(*syntax.CallExpr))
+				s.hasOneReason[site] = (hasOneReason || !isKnown) && onlyFormatsResults(function, condition, node.(*syntax.CallExpr))
 			}
 			return true
 		})
@@ -38,9 +38,9 @@ func (s *instrumentedScript) addFailureInputs(function *syntax.DefStmt) {
 	})
 }
 
-// onlyFormatsResults reports whether message has only constants, and results that an iteration of a loop of function assigns in any
-// case. Any other value may select one of several reasons.
-func onlyFormatsResults(function *syntax.DefStmt, message *syntax.CallExpr) bool {
+// onlyFormatsResults reports whether message and condition have only constants, and results that an iteration of a loop of function
+// assigns in any case. condition may compare two of them. Any other value may select one of several reasons.
+func onlyFormatsResults(function *syntax.DefStmt, condition syntax.Expr, message *syntax.CallExpr) bool {
 	isResult, hasLoop := map[syntax.Node]bool{}, false
 	syntax.Walk(function, func(node syntax.Node) bool {
 		if statement, isStatement := node.(syntax.Stmt); isStatement {
@@ -66,7 +66,8 @@ func onlyFormatsResults(function *syntax.DefStmt, message *syntax.CallExpr) bool
 		}
 		return false
 	}
-	variables, isPlain := findUses(&syntax.TupleExpr{List: message.Args}), hasLoop && !containsNode(message, maySelect)
+	values := &syntax.TupleExpr{List: slices.Concat(message.Args, listComparedValues(condition))}
+	variables, isPlain := findUses(values), hasLoop && !containsNode(values, maySelect)
 	for count := -1; isPlain && count != len(variables); {
 		count = len(variables)
 		syntax.Walk(function, func(node syntax.Node) bool {
@@ -89,6 +90,15 @@ func onlyFormatsResults(function *syntax.DefStmt, message *syntax.CallExpr) bool
 		})
 	}
 	return isPlain
+}
+
+// listComparedValues returns the operands of condition if it is a comparison, or else condition.
+func listComparedValues(condition syntax.Expr) []syntax.Expr {
+	operators := []syntax.Token{syntax.LT, syntax.LE, syntax.GT, syntax.GE, syntax.EQL, syntax.NEQ}
+	if comparison, isBinary := condition.(*syntax.BinaryExpr); isBinary && slices.Contains(operators, comparison.Op) {
+		return []syntax.Expr{comparison.X, comparison.Y}
+	}
+	return []syntax.Expr{condition}
 }
 
 // listInputLines returns the lines of condition, and of the assignments of function whose values can reach it.

@@ -98,6 +98,67 @@ func TestWaitThatResemblesAWorkLoopIsNoFinding(t *testing.T) {
 	}
 }
 
+func TestRaceAfterAWorkLoopThatWaitsAndKeepsItsResultsInMemoryIsAFinding(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def wait(io):
+    for _ in range(2):
+        if io.exists("/grid"):
+            return True
+def run(io, rank):
+    if rank == 1:
+        return io.create("/grid")
+    fields = []
+    for step in range(3):
+        if wait(io):
+            fields.append(step)
+    fields or fail("no output")
+`
+	var violation error
+	if _, err := searchScript(t, source, -1); err == nil {
+		violation = errors.New("the complete search lacks the error")
+	}
+	testutil.ExpectKnownBug(t, "A missing barrier passes if a loop waits for the same file in each step", violation)
+}
+
+func TestBoundCoversAnErrorThatResemblesATimeout(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"stuck_while_loop_after_race_of_producers", "quorum_with_copy_of_first_listing"} {
+		source := testutil.RequireValue(os.ReadFile("testdata/errors/" + name + ".fail.star"))(t)
+		if _, err := searchScriptToBound(t, string(source), 0, 2); err == nil {
+			t.Errorf("the classes of %s with up to 2 preemptions lack the error", name)
+		}
+	}
+}
+
+func TestBoundedSearchOfACorrectWaitHasNoFinding(t *testing.T) {
+	t.Parallel()
+	const rounds = `ranks = 2
+def wait(io):
+    delay = 1
+    while delay < 8:
+        if io.exists("/done"):
+            return True
+        delay *= 2
+def run(io, rank):
+    if rank == 1:
+        return io.create("/done")
+    for index in range(2):
+        if wait(io):
+            break
+        index < 1 or fail("timeout")
+`
+	quorum := string(testutil.RequireValue(os.ReadFile("testdata/errors/read_before_loop.pass.star"))(t))
+	for name, source := range map[string]string{"rounds": rounds, "quorum": quorum} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testutil.RequireValue(searchScript(t, source, -1))(t)
+			_, violation := searchScriptToBound(t, source, 0, 2)
+			testutil.ExpectKnownBug(t, "A script with enough classes for a bounded search can be `FAILED`", violation)
+		})
+	}
+}
+
 func TestRecursiveWaitWhoseStagesHaveEqualResultsIsNoFinding(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2
@@ -116,7 +177,9 @@ def run(io, rank):
 
 func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
 	t.Parallel()
-	testutil.RequireValue(searchScriptToBound(t, generateWaitingScript(1153).source, 0, 2))(t)
+	source := generateWaitingScript(1153).source
+	testutil.RequireValue(searchScriptToBound(t, source, 0, 2))(t)
+	testutil.RequireValue(searchScript(t, source, -1))(t)
 }
 
 // searchScript searches source with schedule.Search.Lead set to lead, until it is complete or a class has a rank error.
