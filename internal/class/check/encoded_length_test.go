@@ -65,3 +65,49 @@ def check(io):
 		}
 	}
 }
+
+// The positions of these encodings have more than 512 values, and so share one list.
+func TestLongEncodingsHaveTheLengthOfTheStockInterpreter(t *testing.T) {
+	defer check.SetEagerLimit(lazy.DefaultEagerLimit)
+	check.SetEagerLimit(0)
+	const prologue = `    names = [name for name in io.list_dir("/dir") if io.holds("/dir/" + name, 0, "1")]
+    items = [name + "x" * count for count in range(16) for name in names]
+    `
+	f := newRestartFixture(t, listedFilesSource)
+	// With all names, the first encoding has 1001 bytes. With "b", "ccc" and "d", it has 585.
+	for _, test := range []string{
+		`len(json.encode(items)) == 1001`, `len(json.encode(items)) == 585`, `len(json.encode(["header", items])) == 1012`,
+	} {
+		if f.requireAgreement(t, prologue+"store_result(io, 1 if "+test+" else 0)", false) {
+			t.Errorf("the lazy evaluator has abandoned %s", test)
+		}
+	}
+}
+
+func TestRestartThatRewritesAnIndexWithManyVersionsStaysLazy(t *testing.T) {
+	t.Parallel()
+	const source = `
+def save_index(io, sizes):
+    file = io.create("/index.new")
+    io.write(file, 0, json.encode(sizes))
+    io.fsync(file)
+    io.rename("/index.new", "/index")
+    io.fsync_dir("/")
+def setup(io):
+    save_index(io, {})
+def run(io, rank):
+    sizes = {}
+    for step in range(6):
+        sizes.update({"%d-%d" % (step, owner): 688128 for owner in range(64)})
+        save_index(io, sizes)
+def restart(io):
+    sizes = json.decode(str(io.read_file("/index")))
+    save_index(io, {name: sizes[name] for name in sizes})
+def check(io):
+    if len(json.decode(str(io.read_file("/index")))) % 64 != 0:
+        fail("the index has a part of a step")
+`
+	if newFixture(t, source, workload.Options{}).findClasses(false, 4096).usesInterpreter {
+		t.Error("the lazy evaluator has abandoned the restart")
+	}
+}

@@ -1,6 +1,9 @@
 package lazy
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // This file lays out the segments of an encoding. A position is computed from the structure of the value: the cases of a
 // choice exclude each other, and the parts of an entry are present together. As independent segments, they would have
@@ -8,6 +11,19 @@ import "slices"
 
 // storedValueWork is the work of keeping one value of a position. The default budget then covers about 500 MB of them.
 const storedValueWork = 8
+
+// A position with minimumSharedCount to maximumSharedCount values gets all integers of its range, if that adds at most one
+// per addedValueDivisor values.
+const minimumSharedCount, maximumSharedCount, addedValueDivisor = 512, 1 << 17, 4
+
+// getSharedValues returns the integers below maximumSharedCount in ascending order. The list is read-only.
+var getSharedValues = sync.OnceValue(func() []int64 {
+	values := make([]int64, maximumSharedCount)
+	for index := range values {
+		values[index] = int64(index)
+	}
+	return values
+})
 
 // segmentWriter collects the segments of an encoding.
 type segmentWriter struct {
@@ -102,19 +118,34 @@ func (e *evaluator) selectPosition(selectors []condition, positions []number) nu
 	if !slices.ContainsFunc(positions, func(other number) bool { return other != positions[0] }) {
 		return positions[0]
 	}
-	var values []int64
-	for _, position := range positions {
-		e.chargeWork(len(values) + storedValueWork*position.countValues())
-		values = mergeValues(values, position.listValues())
-	}
+	values, offset := e.unitePositions(positions)
 	symbolic := e.Symbolic
 	return newNumber(values, func(index int) condition {
 		alternatives := make([]condition, len(positions))
 		for caseIndex, position := range positions {
-			alternatives[caseIndex] = symbolic.And(selectors[caseIndex], position.testAtLeast(values[index]))
+			alternatives[caseIndex] = symbolic.And(selectors[caseIndex], position.testAtLeast(offset+values[index]))
 		}
 		return symbolic.Or(alternatives...)
-	})
+	}).addConstant(offset)
+}
+
+// unitePositions returns a superset of the values of positions with the same bounds, each minus offset.
+// The positions in a long encoding take nearly all integers of their ranges. They share one list, since one each needs quadratic memory.
+func (e *evaluator) unitePositions(positions []number) (values []int64, offset int64) {
+	minimum, maximum, largestCount := positions[0].minimum, positions[0].maximum, 0
+	for _, position := range positions {
+		minimum, maximum, largestCount = min(minimum, position.minimum), max(maximum, position.maximum), max(largestCount, position.countValues())
+	}
+	count := maximum - minimum + 1
+	if largestCount >= minimumSharedCount && count <= int64(min(largestCount+largestCount/addedValueDivisor, maximumSharedCount)) {
+		e.chargeWork(int(count)) // Each value may get a condition.
+		return getSharedValues()[:count:count], minimum
+	}
+	for _, position := range positions {
+		e.chargeWork(len(values) + storedValueWork*position.countValues())
+		values = mergeValues(values, position.listValues())
+	}
+	return values, 0
 }
 
 // mergeValues is uniteValues for two ascending lists, in linear time.
