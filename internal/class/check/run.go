@@ -91,10 +91,15 @@ func (r *run) callFunction(function *starlark.Function, arguments starlark.Tuple
 	interpreterPool.Put(i)
 	if err == nil {
 		misuse := describeIgnoredResult(function.Name(), function.Position(), r.program.DescribeVerdict(function, result, false))
-		if misuse != nil && r.isSequential {
-			r.usage.recordScriptError(misuse)
-		} else if misuse != nil {
+		switch {
+		case misuse == nil:
+		case !r.isSequential:
 			r.view.Context.Spawn(phaseName, sequentialKey)
+		case r.program.FailsOnVerdict:
+			failure := &task.Failure{Damage: DamageCheckFailed, File: r.lastPath, Message: misuse.Error()}
+			return task.StopError{Failure: failure, Source: script.FormatSource(function.Position())}
+		default:
+			r.usage.recordScriptError(misuse)
 		}
 		return nil
 	}

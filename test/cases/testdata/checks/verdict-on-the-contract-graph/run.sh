@@ -17,7 +17,7 @@ get_verdict() {
 sed 's/rank == 3/rank == 0/' last_rank.star >control.star
 [ "$(get_verdict control.star)" = ERROR ] || { echo "CONTROL FAILED: the verdict of rank 0 is not ERROR"; exit 2; }
 status=0
-for script in schedule.star placement.star second_crash.star last_rank.star; do
+for script in interpreted.star schedule.star placement.star second_crash.star last_rank.star; do
     sed -E 's/return (False|"empty")/fail("broken")/' $script >control.star
     [ "$(get_verdict control.star)" = FAILED ] || { echo "CONTROL FAILED: $script with fail is not FAILED"; exit 2; }
     verdict=$(get_verdict $script)
