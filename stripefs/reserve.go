@@ -29,8 +29,10 @@ func (s *restartableServer) allocateReserve() {
 		size = max(metadataReserveSize, s.getCleanStopSize()*5/4)
 	}
 	s.reserveSize = size
-	for size >= minimumReserveSize && errors.Is(allocator.Allocate(reservePath, size), syscall.ENOSPC) {
-		size /= 2
+	for allocatedSize, step := int64(0), size; step >= minimumReserveSize && allocatedSize < size; step /= 2 {
+		if !errors.Is(allocator.Allocate(reservePath, allocatedSize+step), syscall.ENOSPC) {
+			allocatedSize += step
+		}
 	}
 }
 

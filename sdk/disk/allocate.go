@@ -8,9 +8,18 @@ type Allocator interface {
 	Allocate(path string, size int64) error
 }
 
-// Allocate implements Allocator.
+// statBlockSize is the unit of unix.Stat_t.Blocks.
+const statBlockSize = 512
+
+// Allocate implements Allocator. It requests only the missing bytes, because XFS needs free space for the whole requested range.
 func (d *OS) Allocate(name string, size int64) error {
 	return d.callOnFile("fallocate", name, unix.O_WRONLY, func(descriptor int) error {
-		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, size)
+		var status unix.Stat_t
+		err := unix.Fstat(descriptor, &status)
+		allocatedSize := status.Blocks * statBlockSize
+		if err != nil || allocatedSize >= size {
+			return err
+		}
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, allocatedSize, size-allocatedSize)
 	})
 }
