@@ -149,16 +149,16 @@ func (c *connection) sendEnvelopes(envelopes []requestEnvelope) ([]responseEnvel
 // callServers is sendEnvelopes. It also activates servers, and returns only replies that no restart can undo.
 func (c *connection) callServers(envelopes []requestEnvelope) ([]responseEnvelope, error) {
 	replies, err := c.exchangeEnvelopes(envelopes)
-	for index := 0; err == nil && index < len(replies); index++ {
-		err = c.settleReply(envelopes[index], &replies[index])
+	for index, maximumLateCount := 0, 0; err == nil && index < len(replies); index++ {
+		err = c.settleReply(envelopes[index], &replies[index], &maximumLateCount)
 	}
 	return replies, err
 }
 
-// settleReply resends envelope until reply is final.
-func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope) error {
+// settleReply resends envelope until reply is final. maximumLateCount is shared by the envelopes of one exchange.
+func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelope, maximumLateCount *int) error {
 	message := envelope.message
-	for attempt, errorCount, lateCount := 0, 0, 0; attempt < maximumAttempts; attempt++ {
+	for attempt, errorCount, lateCount := 0, 0, getInitialLateCount(*maximumLateCount); attempt < maximumAttempts; attempt++ {
 		isBackedUp, err := c.updateBackup(envelope.server, reply)
 		switch {
 		case err != nil || !isBackedUp:
@@ -173,7 +173,7 @@ func (c *connection) settleReply(envelope requestEnvelope, reply *responseEnvelo
 			err = c.activateServers()
 		case reply.Status == lateStatus:
 			lateCount++
-			envelope.Priority = c.newPriorityRequest(lateCount)
+			envelope.Priority, *maximumLateCount = c.newPriorityRequest(lateCount), max(*maximumLateCount, lateCount)
 			if envelope.server >= MetadataServerCount {
 				envelope.message = nil // The server has retained it.
 			}

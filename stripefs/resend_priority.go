@@ -45,6 +45,15 @@ func (c *connection) newPriorityRequest(lateCount int) *priorityRequest {
 	return &priorityRequest{ClientID: c.handshakeReply.ClientID, Duration: duration}
 }
 
+// getInitialLateCount makes the first resend to a server ask for the longest priority that another server of the same exchange has granted.
+// That was the one requested after maximumLateCount-1 replies, and the first resend follows one reply.
+func getInitialLateCount(maximumLateCount int) int {
+	if maximumLateCount <= lateCountBeforePriority {
+		return 0
+	}
+	return maximumLateCount - 2
+}
+
 // listPossibleConflicts returns the keys that envelope can pass to noteConflicts.
 func (s *restartableServer) listPossibleConflicts(envelope *requestEnvelope) []string {
 	switch {

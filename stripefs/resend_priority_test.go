@@ -11,10 +11,68 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-// The other client causes a conflict between any two exchanges of the call, unless a server suspends it. The time is virtual.
+// runAmidConflicts calls causeConflict between any two exchanges of call, unless a server suspends it. The time is virtual.
+func (c *faultyCluster) runAmidConflicts(call clientCall, roundTrip time.Duration, causeConflict func()) (exchangeCount int, err error) {
+	const maximumExchangeCount = 200
+	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
+		err = call(c.newInterceptedClient(func([]wire.Request) error {
+			if !yield(struct{}{}) {
+				return errKilled
+			}
+			return nil
+		}))
+	})
+	isRunning := true
+	var runExchange func() error
+	runExchange = func() error {
+		if _, isRunning = resume(); isRunning {
+			exchangeCount++
+			c.StartTimer(roundTrip, runExchange)
+		}
+		return nil
+	}
+	for c.StartTimer(0, runExchange); isRunning && exchangeCount < maximumExchangeCount; c.Sleep(0) {
+		causeConflict()
+	}
+	stop()
+	return exchangeCount, err
+}
+
+// countAddedExchanges returns how many exchanges the appends of another client add to an overwrite of all 10 stripes.
+func countAddedExchanges(t *testing.T) int {
+	const size = 10 << 16
+	var exchangeCounts [2]int
+	for index, name := range []string{"/other", "/file"} {
+		cluster := startFaultyCluster(t, stripefs.DefaultModel)
+		other := stripefs.NewClient(cluster)
+		runCalls(t, other, newWideCreateCall("/file"), newWideCreateCall("/other"), newWriteCall("/file", 0, size))
+		file, offset := testutil.RequireValue(other.LookupPath(name))(t), int64(size)
+		exchangeCounts[index] = testutil.RequireValue(cluster.runAmidConflicts(newWriteCall("/file", 0, size), 100*time.Millisecond, func() {
+			offset++
+			requireNoError(t, other.Write(file, []byte{1}, offset))
+		}))(t)
+	}
+	return exchangeCounts[1] - exchangeCounts[0]
+}
+
+func TestServersOfOneWriteShareThePriorityDuration(t *testing.T) {
+	t.Parallel()
+	if addedCount := countAddedExchanges(t); addedCount > 30 {
+		t.Errorf("the appends added %d exchanges, expected at most 30", addedCount)
+	}
+}
+
+func TestAppendsDoNotDelayWriteOfOtherBytes(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if addedCount := countAddedExchanges(t); addedCount > 5 {
+		violation = fmt.Errorf("the appends added %d exchanges, expected at most 5", addedCount)
+	}
+	testutil.ExpectKnownBug(t, "an append makes each unfinished write of its file late", violation)
+}
+
 func TestCallEndsDespiteContinuousConflicts(t *testing.T) {
 	t.Parallel()
-	const maximumExchangeCount = 200
 	mkdir := (*stripefs.Client).Mkdir
 	for name, call := range map[string]clientCall{
 		"unlink": newPathCall((*stripefs.Client).Unlink, "/file"), "create": newCreateCall("/new"), "rename": newRenameCall("/file", "/new"),
@@ -25,28 +83,10 @@ func TestCallEndsDespiteContinuousConflicts(t *testing.T) {
 			cluster := startFaultyCluster(t, stripefs.DefaultModel)
 			other := stripefs.NewClient(cluster)
 			runCalls(t, other, newCreateCall("/file"), newPathCall(mkdir, "/a"), newPathCall(mkdir, "/b"), newPathCall(mkdir, "/b/c"))
-			var err error
-			resume, stop := iter.Pull(func(yield func(struct{}) bool) {
-				err = call(cluster.newInterceptedClient(func([]wire.Request) error {
-					if !yield(struct{}{}) {
-						return errKilled
-					}
-					return nil
-				}))
-			})
-			exchangeCount, isRunning := 0, true
-			var runExchange func() error
-			runExchange = func() error {
-				if _, isRunning = resume(); isRunning {
-					exchangeCount++
-					cluster.StartTimer(roundTrip, runExchange)
-				}
-				return nil
-			}
-			for cluster.StartTimer(0, runExchange); isRunning && exchangeCount < maximumExchangeCount; cluster.Sleep(0) {
+			exchangeCount, err := cluster.runAmidConflicts(call, roundTrip, func() {
 				runCalls(t, other, newRenameCall("/b/c", "/b/d"), newRenameCall("/b/d", "/b/c"))
-			}
-			if stop(); err != nil {
+			})
+			if err != nil {
 				t.Errorf("%s, round trip %v: the call returned %v after %d exchanges, expected success", name, roundTrip, err, exchangeCount)
 			}
 		}
