@@ -6,9 +6,7 @@
 package sensitivity
 
 import (
-	"cmp"
 	"context"
-	"path"
 	"slices"
 	"strings"
 
@@ -140,26 +138,17 @@ func selectEvenly[T any](values []T, limit int) (selected []T) {
 	return selected
 }
 
-// listRewrittenFiles returns the files that are being rewritten in the state with callCount: they are empty or removed there,
-// and have data at the end of the run.
+// listRewrittenFiles returns the files that are being rewritten in the state with callCount: they are empty there, and have data at
+// the end of the run. A removed file is none, because it may be a flag that turns the check on.
 func (r *run) listRewrittenFiles(callCount int) (rewritten []version) {
 	hasData := func(file *node) bool {
-		if file == nil {
-			return false
-		}
 		size, _ := file.GetSize(nil)
 		return size > 0
 	}
-	calls, hasExisted := r.recorded.Calls[:callCount], map[string]bool{}
-	for index := range calls {
-		if call := &calls[index]; call.Name == "create" || call.Name == "rename" {
-			hasExisted[path.Clean(cmp.Or(call.NewPath, call.Path))] = true
-		}
-	}
-	nodes := buildState(calls).nodes
+	nodes := buildState(r.recorded.Calls[:callCount]).nodes
 	for filePath, final := range buildState(r.recorded.Calls).nodes {
-		if hasExisted[filePath] && hasData(final) && !hasData(nodes[filePath]) {
-			rewritten = append(rewritten, version{path: filePath, content: nodes[filePath]})
+		if current := nodes[filePath]; current != nil && final != nil && hasData(final) && !hasData(current) {
+			rewritten = append(rewritten, version{path: filePath, content: current})
 		}
 	}
 	return rewritten
