@@ -306,3 +306,23 @@ func TestBoundCoversAnErrorAfterAReadOfATransientMarker(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` that needs a timeout and an earlier read of what the wait itself polls", violation)
 }
+
+func TestRaceAfterAWorkLoopThatOnlyPrintsIsAFinding(t *testing.T) {
+	t.Parallel()
+	const source = `ranks = 2
+def run(io, rank):
+    if rank == 1:
+        io.create("/data")
+        return io.create("/done")
+    for step in range(3):
+        if io.exists("/done"):
+            break
+        print("compute", step)
+    io.exists("/data") or fail("no input")
+`
+	var violation error
+	if _, err := searchScript(t, source, -1); err == nil {
+		violation = errors.New("the complete search lacks the error")
+	}
+	testutil.ExpectKnownBug(t, "A missing barrier passes after a loop that only prints and tests a stop flag", violation)
+}
