@@ -21,7 +21,7 @@ const (
 )
 
 // LatestEngine is the version.Engine of the latest release. The descriptions in testdata are final up to it.
-const LatestEngine = "8"
+const LatestEngine = "9"
 
 // ErrNoHistory means that git is missing, or that the working directory is not in a clone that has the commit.
 var ErrNoHistory = errors.New("the commit of the release is not available")
