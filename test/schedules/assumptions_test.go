@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -136,8 +135,8 @@ func failsOnBareContract(t *testing.T, recorded trace.Trace) (fails, isDecided b
 func TestAssumptionsAndLatentFindingsAgreeWithEnumeration(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	var provenCount, latentCount atomic.Int64
-	runSeeds(t, *caseCount, func(t *testing.T, seed uint64) {
+	provenCount, latentCount := 0, 0
+	for seed := range *caseCount {
 		random := rand.New(rand.NewPCG(seed, 48))
 		generated := generateWorkload(random, 3, 3)
 		first := random.IntN(len(generated.facts))
@@ -153,24 +152,23 @@ func TestAssumptionsAndLatentFindingsAgreeWithEnumeration(t *testing.T) {
 			t.Errorf("seed %d: the latent findings are %+v, but the bare contract fails: %v, and an execution: %v, in\n%s",
 				seed, summary.LatentFindings, fails, hasFinding, source)
 		}
-		latentCount.Add(int64(len(summary.LatentFindings)))
+		latentCount += len(summary.LatentFindings)
 		var texts []string
 		for _, contribution := range summary.Contributions {
 			texts = append(texts, contribution.Assumptions...)
 		}
 		if !hasFinding || slices.Contains(texts, assumption.None) {
-			return
+			continue
 		}
 		placements := recordPlacements(t, random, selected[0])
 		for _, recorded := range append(selected, placements[random.IntN(8)], placements[8+random.IntN(8)]) {
 			failingCount, uncoveredCount := countUncoveredFailures(t, recorded, texts)
-			if provenCount.Add(int64(failingCount)); uncoveredCount > 0 {
+			if provenCount += failingCount; uncoveredCount > 0 {
 				t.Errorf("seed %d: %d of %d failing states keep the rules %q in\n%s", seed, uncoveredCount, failingCount, texts, source)
 			}
 		}
-	})
-	t.Logf("the rules exclude %d failing states, and there are %d latent findings", provenCount.Load(), latentCount.Load())
-	if min(provenCount.Load(), latentCount.Load()) == 0 {
+	}
+	if t.Logf("the rules exclude %d failing states, and there are %d latent findings", provenCount, latentCount); min(provenCount, latentCount) == 0 {
 		t.Error("expected some of each")
 	}
 }

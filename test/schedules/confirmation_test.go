@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
@@ -50,9 +49,8 @@ func recordPlacements(t *testing.T, random *rand.Rand, first *trace.Trace) (exec
 func TestEachContractFailureIsConfirmedOrRightlyRefuted(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	models := persistence.GetModelNames()
-	var confirmedCount, refutedCount atomic.Int64
-	runSeeds(t, 2**caseCount, func(t *testing.T, seed uint64) {
+	models, confirmedCount, refutedCount := persistence.GetModelNames(), 0, 0
+	for seed := range 2 * *caseCount {
 		random, model := rand.New(rand.NewPCG(seed, 44)), models[seed/2%uint64(len(models))*(seed%2)]
 		generated := generateWorkload(random, 3, 3)
 		var literals []string
@@ -72,16 +70,16 @@ func TestEachContractFailureIsConfirmedOrRightlyRefuted(t *testing.T) {
 		case len(messages) > 0:
 			t.Errorf("seed %d on %s: the selection has the errors %q for\n%s", seed, model, messages, source)
 		case len(selected) > 1:
-			if confirmedCount.Add(1); !hasFailure(t, selected[1:2]) {
+			if confirmedCount++; !hasFailure(t, selected[1:2]) {
 				t.Errorf("seed %d on %s: a retained execution does not fail in\n%s", seed, model, source)
 			}
 		case countCoverage(selected[0], "refuted_failures") > 0 && !hasFailure(t, selected):
-			if refutedCount.Add(1); hasFailure(t, recordPlacements(t, random, selected[0])) {
+			if refutedCount++; hasFailure(t, recordPlacements(t, random, selected[0])) {
 				t.Errorf("seed %d on %s: real servers have a refuted failure of\n%s", seed, model, source)
 			}
 		}
-	})
-	if t.Logf("%d workloads needed a derived execution, and %d a refutation", confirmedCount.Load(), refutedCount.Load()); confirmedCount.Load() == 0 {
+	}
+	if t.Logf("%d workloads needed a derived execution, and %d a refutation", confirmedCount, refutedCount); confirmedCount == 0 {
 		t.Error("expected a derived execution")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -61,8 +60,8 @@ func hasFailure(t *testing.T, executions []*trace.Trace) bool {
 func TestSelectedExecutionsFailWhereAnyOfManyDoes(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	var failingCount, derivedCount atomic.Int64
-	runSeeds(t, *caseCount, func(t *testing.T, seed uint64) {
+	failingCount, derivedCount := 0, 0
+	for seed := range *caseCount {
 		random := rand.New(rand.NewPCG(seed, 2))
 		generated := generateWorkload(random, 5, 3)
 		var literals []string
@@ -74,13 +73,12 @@ func TestSelectedExecutionsFailWhereAnyOfManyDoes(t *testing.T) {
 		selected := recordScript(t, source, workload.Options{NewSelector: newSelector, ExecutionLimit: 2})
 		switch {
 		case hasFailure(t, selected):
-			failingCount.Add(1)
-			derivedCount.Add(int64(len(selected) / 3))
+			failingCount, derivedCount = failingCount+1, derivedCount+len(selected)/3
 		case hasFailure(t, recordScript(t, source, workload.Options{ExecutionLimit: 40})):
 			t.Errorf("seed %d: no selected execution fails in\n%s", seed, source)
 		}
-	})
-	if t.Logf("%d workloads fail, %d of them only in a derived execution", failingCount.Load(), derivedCount.Load()); derivedCount.Load() == 0 {
+	}
+	if t.Logf("%d workloads fail, %d of them only in a derived execution", failingCount, derivedCount); derivedCount == 0 {
 		t.Error("no workload needed a derived execution")
 	}
 }
