@@ -226,9 +226,11 @@ func validateEnvironment(programPath string, declared []string) error {
 	if !ownConstants["PWD"] && !linksFunction(program, "os.Expand") {
 		delete(ownNames, "PWD") // Each shell exports it, and help texts mention it.
 	}
-	delete(ownNames, "_") // The shell sets it to the path of the command.
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
+		if name == "_" { // The shell sets it to the path of the command, and its short struct tag occurs by chance in a program.
+			continue
+		}
 		isDeclared := slices.ContainsFunc(declared, func(other string) bool { return strings.HasPrefix(other, name+"=") })
 		isOnlyInProgram := func(text string) bool {
 			return bytes.Contains(program, []byte(text)) && !bytes.Contains(recorder, []byte(text))
