@@ -9,7 +9,7 @@ import (
 // Engine is the version of the exploration and the persistence models that a target links. Raise it with
 // each change that can alter a verdict. It does not come from version control, so that a target's hash
 // changes only with its code. test/release fails if the units or the suites change without it.
-const Engine = "9"
+const Engine = "10"
 
 // CompareEngines orders two engine versions. One that is not a number precedes all others.
 func CompareEngines(a, b string) int {
