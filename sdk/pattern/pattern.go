@@ -88,6 +88,17 @@ func Fill(data []byte, counter uint64) {
 	}
 }
 
+// FillUnaligned is Fill, starting skip bytes, fewer than WordSize, into the word of counter.
+func FillUnaligned(data []byte, counter uint64, skip int) {
+	if skip > 0 {
+		var firstWord [WordSize]byte
+		binary.LittleEndian.PutUint64(firstWord[:], computeWord(counter))
+		data = data[copy(data, firstWord[skip:]):]
+		counter++
+	}
+	Fill(data, counter)
+}
+
 func computeWord(counter uint64) uint64 { return mixProduct(counter * multiplier0) }
 
 func mixProduct(word uint64) uint64 {
@@ -132,6 +143,16 @@ func FindRun(data []byte) (run Run, isFound bool) {
 		}
 	}
 	return Run{}, false
+}
+
+// FindPrefixRun returns the maximal run at the start of data, if that has at least three words.
+func FindPrefixRun(data []byte) (run Run, isFound bool) {
+	run, isFound = FindRun(data[:min(len(data), 3*WordSize)])
+	if !isFound || run.Offset > 0 {
+		return Run{}, false
+	}
+	start := (WordSize - run.Skip) % WordSize
+	return extendRun(data, start, run.Counter+uint64(min(run.Skip, 1))), true
 }
 
 // extendRun returns the maximal run around the word of counter, which is at data[start:].
