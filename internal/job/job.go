@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // Spec determines a job's final states and findings.
@@ -83,6 +84,8 @@ type Unit struct {
 	Payload []byte `json:"payload,omitempty"`
 	// Blobs are read by the unit in addition to the trace and the target.
 	Blobs []digest.Hash `json:"blobs,omitempty"`
+	// PredictedWork is 0 if it is unknown. It may order units and detect stragglers, and never changes a result.
+	PredictedWork step.Work `json:"predicted_work,omitempty"`
 	// Nested, unless nil in a Result.Join, makes the subtree of that result a job of its own. The join then receives
 	// the summaries and errors of those units here, instead of the job's report.
 	Nested *NestedJob `json:"nested,omitempty"`

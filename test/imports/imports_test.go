@@ -21,7 +21,7 @@ const (
 // layers holds prefixes of paths below internal/. A package is in the layer of its longest prefix, and imports
 // only that layer and earlier ones. The prefixes without a slash are the packages in which two stages meet.
 var layers = []string{
-	"base/", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/",
+	"base/", "step", "result/report", "result/assumption", "job/sandbox", "job/process", "job", "model/",
 	"input/script", "input/sourcetext", "input/suite", "result/finding",
 	"recorder/faults", "class/", "contract/change", "contract/schedule", "contract/graph", "recorder", "contract/",
 	"job/protocol", "contract/lifecycle", "count/", "checker", "explicit", "count/listing", "job/", "input", "cluster/", "job/local", "result/", "cli",

@@ -1,10 +1,12 @@
 package explore
 
-// Work is a count of logical operations, each weighted by the nanoseconds that it typically takes. It depends on the job alone.
-type Work = int64
+import "lakemoor.example/crashcut/internal/step"
 
-// DefaultWorkBudget is the Options.WorkBudget that gives parts of less than half a second; see journal/work-splitting.md.
-const DefaultWorkBudget Work = 500_000_000
+// Work is the measure of all budgets of an exploration.
+type Work = step.Work
+
+// DefaultWorkBudget is the Options.WorkBudget that makes each part one unit.
+const DefaultWorkBudget = step.UnitWork
 
 // The weights of explorer.cost, a disk call, a solver step, a new operand of a formula, and a run that follows a template.
 const costWork, diskCallWork, solverStepWork, operandWork, templateWork = 1000, 1000, 30, 1200, 700
