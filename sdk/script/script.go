@@ -14,6 +14,9 @@ import (
 // RestartName is the name of the function that runs after recovery and before check, and may write.
 const RestartName = script.RestartName
 
+// RaiseTimeout is the function with which a script declares a timeout.
+var RaiseTimeout = script.RaiseTimeout
+
 // Script is a main file and the files that it loads, after their top levels have run.
 type Script = script.Script
 

@@ -11,8 +11,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-// This file generates waits, and loops that only resemble them. The reference runs a variant of each script whose waits end with
-// the exempt error "timeout", so its other errors are those that remain with any longer limit.
+// This file generates waits that declare their timeouts or ignore them, and loops that only resemble waits.
 
 var attemptingScriptCount = flag.Uint64("attempting-scripts", 150, "number of random scripts with waits and work loops")
 
@@ -56,8 +55,7 @@ var workStyles = []string{
 	"def process(left, count):\n  if left == 0:\n    return count\n  if TEST:\n    WORK\n    count += 1\n  return process(left - 1, count)\nreturn process(LIMIT, 0)",
 }
 
-// generateAttemptingScript returns a script, and its variant for the reference.
-func generateAttemptingScript(seed uint64) (source string, variant styledScript) {
+func generateAttemptingScript(seed uint64) styledScript {
 	random := rand.New(rand.NewPCG(seed, 12))
 	paths := []string{`"/a1"`, `"/a2"`, `"/b1"`}
 	changes := make([][]string, selectValue(random, 1, 1, 2))
@@ -71,7 +69,7 @@ func generateAttemptingScript(seed uint64) (source string, variant styledScript)
 		order, limit := random.Perm(len(paths)), 2+random.IntN(2)
 		first, second, isLast := "io.exists("+paths[order[0]]+")", "io.exists("+paths[order[1]]+")", index == count-1
 		test := selectValue(random, first, first, "("+first+" and "+second+")", "("+first+" or "+second+")")
-		call, input, giveUp := fmt.Sprintf("step%d(io, rank)", index), selectValue(random, paths...), `fail("timeout")`
+		call, input, giveUp := fmt.Sprintf("step%d(io, rank)", index), selectValue(random, paths...), `raise_timeout("timeout")`
 		var style, statement string
 		switch kind := random.IntN(6); {
 		case kind == 0 && !hasLock:
@@ -88,7 +86,7 @@ func generateAttemptingScript(seed uint64) (source string, variant styledScript)
 			style = `print("wait")` + "\n" + selectValue(random, selectValue(random, pollStyles, hiddenLimitStyles, stagedStyles, stagedStyles)...)
 			statement = selectValue(random, call, call+"\nio.exists("+input+") or fail('bug')")
 			if isLast && random.IntN(2) == 0 {
-				statement, giveUp = call+"\nio.unlink("+input+")", "GIVE_UP"
+				statement, giveUp = call+"\nio.unlink("+input+")", []string{giveUp, "return False"}[seed%2]
 				style = selectValue(random, style, style, `print("wait")`+"\n"+selectValue(random, equalStageStyles...))
 			}
 		}
@@ -113,22 +111,22 @@ func generateAttemptingScript(seed uint64) (source string, variant styledScript)
 	if hasLock {
 		addChange("io.mkdir('/ad')" + selectValue(random, "", "\nio.attempt(io.mkdir, '/ad/bd') or io.rmdir('/ad/bd')"))
 	}
-	source = fmt.Sprintf("ranks = %d\n%sdef run(io, rank):\n", len(changes)+1, strings.Join(functions, ""))
+	source := fmt.Sprintf("ranks = %d\n%sdef run(io, rank):\n", len(changes)+1, strings.Join(functions, ""))
 	for rank, statements := range slices.Insert(changes, 0, program) {
 		source += fmt.Sprintf("  if rank == %d:\n    %s\n", rank, strings.ReplaceAll(strings.Join(append(statements, "pass"), "\n"), "\n", "\n    "))
 	}
-	variant = styledScript{rankCount: len(changes) + 1, directory: "/", source: strings.ReplaceAll(source, "GIVE_UP", `fail("timeout")`)}
-	return strings.ReplaceAll(source, "GIVE_UP", "return False"), variant
+	return styledScript{rankCount: len(changes) + 1, directory: "/", source: source}
 }
 
-func TestErrorIsExemptOnlyIfALongerWaitAvoidsIt(t *testing.T) {
+func TestOnlyADeclaredTimeoutIsExemptAmongWaitsAndWorkLoops(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*attemptingScriptCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			source, variant := generateAttemptingScript(seed)
-			expected := testutil.RequireValue(enumerateInterleavings(variant, referenceStateLimit))(t)
+			generated := generateAttemptingScript(seed)
+			source := generated.source
+			expected := testutil.RequireValue(enumerateInterleavings(generated, referenceStateLimit))(t)
 			if expected == nil {
 				t.Skip("the script has too many states")
 			}

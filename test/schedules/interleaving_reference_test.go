@@ -34,7 +34,6 @@ type callNode struct {
 	// labels are those of all earlier marks, and messages the output since the previous call.
 	labels, messages []string
 	children         map[string]*callNode
-	parent           *callNode
 }
 
 type modelFiles struct {
@@ -51,8 +50,6 @@ type modelState struct {
 	runningRank int
 	// isLateWait is whether the last wait of rank 0 has begun after the end of all other ranks.
 	isLateWait bool
-	// lateWaits has a bit for each such wait, by its number in listWaits.
-	lateWaits uint8
 }
 
 // interleavingReference has the least number of preemptions and timeouts that leads to each crash and to each error.
@@ -64,8 +61,6 @@ type interleavingReference struct {
 	crashes, errors map[string]int
 	// hasStuckWait is whether a wait of rank 0 fails although all other ranks have ended.
 	hasStuckWait bool
-	// allowsErrors is whether a timeout with an error is tolerated after other results. An inferred limit makes that a finding.
-	allowsErrors bool
 	// failingRanks has a bit for each rank with an element of errors.
 	failingRanks uint
 }
@@ -210,13 +205,9 @@ func (r *interleavingReference) endCall(state modelState, rank int, result starl
 	}
 	if node.children[key] == nil {
 		node.children[key] = r.newNode(rank, append(slices.Clip(node.results), result))
-		node.children[key].parent = node
 	}
 	if rank == 0 && slices.Contains(node.messages, "wait") {
 		state.isLateWait = !slices.ContainsFunc(state.nodes[1:r.rankCount], func(other *callNode) bool { return other.name != "" })
-		if state.isLateWait {
-			state.lateWaits |= 1 << findWaitNumber(node.messages, "wait ")
-		}
 	}
 	state.nodes[rank], state.doneStripes[rank], state.readData[rank] = node.children[key], 0, [stripeCount]byte{}
 	return state
@@ -237,7 +228,7 @@ func (r *interleavingReference) addOutcomes(state modelState, cost int) {
 	var labels []string
 	for rank, node := range state.nodes[:r.rankCount] {
 		labels = append(labels, node.labels...)
-		if node.failure == "fail: timeout" || rank == 0 && node.name != "" && len(node.results) >= maximumCallDepth {
+		if strings.HasPrefix(node.failure, "fail: timeout") || rank == 0 && node.name != "" && len(node.results) >= maximumCallDepth {
 			r.hasStuckWait = r.hasStuckWait || state.isLateWait
 		} else if node.failure != "" {
 			lowerCost(r.errors, node.failure, cost)
@@ -285,7 +276,8 @@ func (r *interleavingReference) visitState(state modelState, cost, stateLimit in
 // enumerateInterleavings returns nil if generated has more than stateLimit states.
 func enumerateInterleavings(generated styledScript, stateLimit int) (*interleavingReference, error) {
 	options := &syntax.FileOptions{While: true, Recursion: true, Set: true}
-	globals, err := starlark.ExecFileOptions(options, &starlark.Thread{}, "a.star", generated.source, nil)
+	predeclared := starlark.StringDict{"raise_timeout": starlark.Universe["fail"]}
+	globals, err := starlark.ExecFileOptions(options, &starlark.Thread{}, "a.star", generated.source, predeclared)
 	if err != nil {
 		return nil, err
 	}

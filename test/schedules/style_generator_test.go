@@ -41,6 +41,12 @@ var pollStyles = []string{
 	"def retry(count):\n  return count < LIMIT and (TEST or retry(count + 1))\nif not retry(0):\n  GIVE_UP\nreturn True",
 }
 
+// requiredWaitStyles are those of pollStyles that have a form of a required wait, if GIVE_UP calls fail.
+var requiredWaitStyles = []string{
+	pollStyles[0], pollStyles[1], pollStyles[2], pollStyles[4], pollStyles[5], pollStyles[7], pollStyles[8],
+	pollStyles[10], pollStyles[11], pollStyles[13],
+}
+
 // counterStyles are the bodies of functions that return how often TEST holds in LIMIT evaluations, or whether it ever does.
 var counterStyles = []string{
 	"count = 0\nfor _ in range(LIMIT):\n  if TEST:\n    count += 1\nreturn count",
@@ -155,10 +161,12 @@ func (g *styleGenerator) generateFailingWait() string {
 	switch g.random.IntN(5) {
 	case 0:
 		wait = "while not (" + g.generateTest(0) + "): pass"
-	case 1, 2:
-		wait = g.addFunction(pollStyles, `print("limit"); fail("timeout")`)
+	case 1:
+		wait = g.addFunction(requiredWaitStyles, `print("limit"); fail("timeout")`)
+	case 2:
+		wait = g.addFunction(pollStyles, `print("limit"); raise_timeout("timeout")`)
 	default:
-		wait = g.addFunction(pollStyles, `print("limit"); return False`) + ` or fail("timeout")`
+		wait = g.addFunction(pollStyles, `print("limit"); return False`) + ` or raise_timeout("timeout")`
 	}
 	return "print(\"wait\")\n" + wait + "\n" + g.generateConsequence()
 }

@@ -101,7 +101,7 @@ func (s *styledSearch) requireOutcomes(expected *interleavingReference, bound in
 	if expected.hasStuckWait && bound == math.MaxInt && len(s.errors) == 0 {
 		s.t.Fatalf("the search has no error for the stuck wait of\n%s", s.generated.source)
 	}
-	if len(s.errors) > 0 && len(expected.errors) == 0 && !expected.hasStuckWait && !expected.allowsErrors {
+	if len(s.errors) > 0 && len(expected.errors) == 0 && !expected.hasStuckWait {
 		s.t.Fatalf("the search has the errors %v, expected none of\n%s", s.errors, s.generated.source)
 	}
 }
@@ -152,7 +152,7 @@ func TestSearchHasTheCrashesAndErrorsOfAllInterleavings(t *testing.T) {
 			s.recorder = job.NewClassRecorder(func() ([]recorder.Endpoint, error) { return workload.StartServers(s.servers) })
 			s.compareSearch(expected, false)
 			s.compareSearch(expected, true)
-			if !strings.Contains(generated.source, `fail("timeout")`) || len(expected.errors) > 0 || expected.hasStuckWait {
+			if !strings.Contains(generated.source, `("timeout")`) || len(expected.errors) > 0 || expected.hasStuckWait {
 				return
 			}
 			// The executions outside the search must leave the timeouts to it.

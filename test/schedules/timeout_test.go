@@ -35,18 +35,25 @@ def run(io, rank):
     %s
 `
 
-func TestOnlyAnErrorThatATimeoutCausesIsExempt(t *testing.T) {
+func TestOnlyATimeoutThatIsDeclaredOrRequiredIsExempt(t *testing.T) {
 	t.Parallel()
 	const racingRead = `; io.exists("/status") and io.read_file("/status")`
 	for _, test := range []struct{ code, expectedError string }{
 		{`poll_in_loop(io, "/ready", 2) or fail("timeout")`, ""},
 		{`poll_in_loop(io, "/ready", 12) or fail("timeout")`, ""},
-		{`poll_in_loop(io, "/ready", 50) or io.exists("/ready") or fail("timeout", io.list_dir("/"))`, ""},
-		{`poll_in_loop(io, "/ready", 50) or [io.create("/failed"), fail("timeout")]`, ""},
-		{`poll_in_loop(io, "/ready", 50); io.read_file("/data")`, ""},
-		{`poll_by_recursion(io, ["/ready"], 20) or fail("timeout")`, ""},
-		{`poll_by_recursion(io, ["/data", "/ready"], 8) or fail("timeout")`, ""},
-		{`poll_with_heartbeat(io, "/ready", 5) or fail("timeout")`, ""},
+		{`if not poll_in_loop(io, "/ready", 12): fail("timeout")`, ""},
+		{`poll_in_loop(io, "/ready", 50) or io.exists("/ready") or raise_timeout("timeout", io.list_dir("/"))`, ""},
+		{`poll_in_loop(io, "/ready", 50) or [io.create("/failed"), raise_timeout("timeout")]`, ""},
+		{`poll_in_loop(io, "/ready", 50); io.exists("/data") or io.raise_timeout("timeout"); io.read_file("/data")`, ""},
+		{`poll_by_recursion(io, ["/ready"], 20) or raise_timeout("timeout")`, ""},
+		{`poll_by_recursion(io, ["/data", "/ready"], 8) or raise_timeout("timeout")`, ""},
+		{`poll_with_heartbeat(io, "/ready", 5) or raise_timeout("timeout")`, ""},
+		{`poll_in_loop(io, "/ready", 50); io.read_file("/data")`, "no such file"},
+		{`poll_by_recursion(io, ["/ready"], 20) or fail("timeout")`, "timeout"},
+		{`poll_with_heartbeat(io, "/ready", 5) or fail("timeout")`, "timeout"},
+		{`poll_by_recursion(io, ["/status"], 3) or raise_timeout("missed")`, "missed"},
+		{`poll_by_recursion(io, ["/data"], 3) or raise_timeout("timeout"); io.exists("/ready") or fail("early")`, "early"},
+		{"def raise_timeout(names):\n        return names[0]\n    io.exists(\"/ready\") or raise_timeout([])", "out of range"},
 		{`poll_in_loop(io, "/optional", 50); io.read_file("/data")`, "no such file"},
 		{`poll_in_loop(io, "/optional", 3)` + racingRead, "no such file"},
 		{`poll_in_loop(io, "/ready", 50)` + racingRead, "no such file"},
@@ -73,7 +80,7 @@ func TestOnlyAnErrorThatATimeoutCausesIsExempt(t *testing.T) {
 }
 
 // TestScriptsHaveTheirRankErrors runs testdata/errors. NAME.fail.star has a rank error in some schedule, and
-// NAME.pass.star only premature timeouts. The search must be complete for both.
+// NAME.pass.star only declared timeouts and required waits. The search must be complete for both.
 func TestScriptsHaveTheirRankErrors(t *testing.T) {
 	t.Parallel()
 	for _, path := range testutil.RequireValue(filepath.Glob("testdata/errors/*.star"))(t) {
@@ -90,6 +97,18 @@ func TestScriptsHaveTheirRankErrors(t *testing.T) {
 				t.Errorf("the executions have the errors %q", messages)
 			}
 		})
+	}
+}
+
+func TestScriptThatTimesOutInEveryScheduleIsInvalid(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"fail", "raise_timeout"} {
+		source := fmt.Sprintf(awaitingScript, `poll_by_recursion(io, ["/ready", "/missing"], 3) or `+name+`("no marker")`)
+		files := map[string][]byte{"a.star": []byte(source)}
+		loaded := testutil.RequireValue(workload.LoadScript(t.Context(), trace.Workload{Main: "a.star", Files: files}))(t)
+		if _, err := workload.RecordExecutions(t.Context(), loaded, workload.Options{NewSelector: newSelector}); err == nil || !strings.Contains(err.Error(), "no marker") {
+			t.Errorf("the recording with %s ends with %v, expected its error", name, err)
+		}
 	}
 }
 
@@ -120,7 +139,7 @@ def run(io, rank):
         state["left"] -= 1
         if io.exists("/a") and io.exists("/b"):
             return
-    fail("timeout")
+    raise_timeout("timeout")
 `
 	for _, recorded := range recordScript(t, source, workload.Options{NewSelector: newSelector}) {
 		if messages := listRankErrors(recorded); messages != nil {

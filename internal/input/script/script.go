@@ -159,7 +159,7 @@ func (l *loader) loadFile(ctx context.Context, name string) (starlark.StringDict
 	options := &syntax.FileOptions{
 		Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true, LoadBindsGlobally: true,
 	}
-	predeclared := starlark.StringDict{"json": JSONModule, "math": starlarkmath.Module}
+	predeclared := starlark.StringDict{"json": JSONModule, "math": starlarkmath.Module, TimeoutName: RaiseTimeout}
 	tree, err := options.Parse(name, bytes.TrimPrefix(content, []byte("\uFEFF")), 0)
 	if err != nil {
 		return nil, err

@@ -83,10 +83,20 @@ func (e *locatedError) Error() string {
 
 func (e *locatedError) Unwrap() error { return e.err }
 
-// IsFromBuiltin reports whether a function with one of names has raised the error.
-func (e *locatedError) IsFromBuiltin(names ...string) bool {
+// IsFromFail reports whether fail has raised the error.
+func (e *locatedError) IsFromFail() bool { return e.isFromBuiltin(failName) }
+
+// IsDeclaredTimeout reports whether RaiseTimeout has raised the error.
+func (e *locatedError) IsDeclaredTimeout() bool { return e.isFromBuiltin(TimeoutName) }
+
+// isFromBuiltin is false for a function of the script with that name, whose frame has a line.
+func (e *locatedError) isFromBuiltin(name string) bool {
 	evalError, isEvalError := errors.AsType[*starlark.EvalError](e.err)
-	return isEvalError && len(evalError.CallStack) > 0 && slices.Contains(names, evalError.CallStack.At(0).Name)
+	if !isEvalError || len(evalError.CallStack) == 0 {
+		return false
+	}
+	innermost := evalError.CallStack.At(0)
+	return innermost.Name == name && innermost.Pos.Line == 0
 }
 
 // IsCancellation reports whether a limit on steps or memory has ended the thread, or its context.

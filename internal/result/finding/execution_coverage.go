@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -11,7 +12,12 @@ import (
 // ListExecutionCoverage returns the coverage entries of one execution of a workload.
 func ListExecutionCoverage(recorded *trace.Trace) []report.CoverageEntry {
 	entry := report.CoverageEntry{Kind: report.Executions, Text: "recorded schedules and placements", Count: 1}
-	return append(ListScheduleCoverage(recorded.Execution), entry)
+	entries := append(ListScheduleCoverage(recorded.Execution), entry)
+	if sources := sourcetext.ParseWorkload(recorded.Workload).ListTimeoutSources(); len(sources) > 0 {
+		const text = "the script declares timeouts, whose errors are no findings"
+		entries = append(entries, report.CoverageEntry{Kind: declaredTimeouts, Text: text, Items: sources})
+	}
+	return entries
 }
 
 // ListScheduleCoverage returns the entries of ListExecutionCoverage about other schedules.
@@ -49,6 +55,8 @@ func DecodeContractSummary(execution trace.Execution) (summary report.Summary) {
 }
 
 const (
+	// declaredTimeouts has the line of each raise_timeout in Items.
+	declaredTimeouts report.CoverageKind = "declared_timeouts"
 	// untriedRaces has trace.Execution.UntriedRaceCount in Count.
 	untriedRaces report.CoverageKind = "untried_races"
 	// scheduleErrors has trace.Execution.Errors in Items.

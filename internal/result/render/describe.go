@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/result/assumption"
+	findings "lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/internal/result/triage"
 )
@@ -234,6 +235,7 @@ func (b Batch) DescribeFinding(jobReport report.Report, finding report.Finding) 
 	} else {
 		add("Fix (untested)", finding.Fix)
 	}
+	add("Timeout", EscapeText(findings.DescribeTimeoutEdit(finding)))
 	if !finding.FailedStates.IsZero() {
 		add("Failed states", formatFailedCount(jobReport, finding.FailedStates))
 	} else if jobReport.Status == report.Complete {

@@ -7,4 +7,4 @@ def run(io, rank):
     if rank == 0:
         f = io.create("/t"); io.write(f,0,"7"); io.rename("/t","/job"); io.create("/result"); return
     if not wait(io, "/job"): fail("timeout")
-    if not wait(io, "/result"): fail("timeout of job %s" % io.read_file("/job"))
+    if not wait(io, "/result"): raise_timeout("timeout of job %s" % io.read_file("/job"))

@@ -8,4 +8,4 @@ def run(io, rank):
     if is_leader:
         io.create("/ready")
     if not is_leader and not wait(io, "/ready"):
-        fail("timeout")
+        raise_timeout("timeout")

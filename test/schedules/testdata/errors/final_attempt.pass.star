@@ -6,6 +6,6 @@ def run(io, rank):
             if error == None:
                 break
             if attempt == 3:
-                fail(error)
+                raise_timeout(error)
     if rank >= 1:
         io.create("/f")

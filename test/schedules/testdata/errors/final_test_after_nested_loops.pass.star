@@ -8,4 +8,4 @@ def run(io, rank):
     if rank == 1:
         return [io.create("/a"), io.create("/b")]
     wait(io)
-    (io.exists("/a") and io.exists("/b")) or fail("timeout")
+    (io.exists("/a") and io.exists("/b")) or raise_timeout("timeout")

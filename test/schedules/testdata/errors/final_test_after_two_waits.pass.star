@@ -11,4 +11,4 @@ def run(io, rank):
     wait(io, "/b")
     for path in ["/a", "/b"]:
         if not io.exists(path):
-            fail("timeout", path)
+            raise_timeout("timeout", path)

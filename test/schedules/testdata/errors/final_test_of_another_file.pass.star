@@ -16,4 +16,4 @@ def run(io, rank):
         put(io, "/data", "hello")
         return touch(io, "/ready")
     wait(io, "/ready")
-    io.exists("/data") or fail("timeout")
+    io.exists("/data") or raise_timeout("timeout")

@@ -9,4 +9,4 @@ def run(io, rank):
     for _ in range(3):
         if is_ready(io):
             break
-    is_ready(io) or fail("timeout")
+    is_ready(io) or raise_timeout("timeout")

@@ -10,5 +10,5 @@ def run(io, rank):
     for _ in range(3):
         if io.exists("/a") and io.exists("/b"):
             break
-    io.exists("/a") or fail("no a")
-    io.exists("/b") or fail("no b")
+    io.exists("/a") or raise_timeout("no a")
+    io.exists("/b") or raise_timeout("no b")

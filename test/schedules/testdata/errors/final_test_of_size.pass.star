@@ -8,4 +8,4 @@ def run(io, rank):
         if io.exists("/a") and io.size("/a") == 5:
             break
     if not io.exists("/a") or io.size("/a") != 5:
-        fail("timeout")
+        raise_timeout("timeout")

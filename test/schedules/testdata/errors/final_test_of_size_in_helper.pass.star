@@ -9,4 +9,4 @@ def run(io, rank):
     count = 0
     while not is_ready(io) and count < 100:
         count += 1
-    is_ready(io) or fail("timeout")
+    is_ready(io) or raise_timeout("timeout")

@@ -6,7 +6,7 @@ def run(io, rank):
             if is_ready:
                 break
             is_ready = io.exists("/b")
-        is_ready or fail("timeout")
+        is_ready or raise_timeout("timeout")
     else:
         io.create("/a")
         io.create("/b")

@@ -7,4 +7,4 @@ def run(io, rank):
     while error and n < 10:
         n += 1
         error = io.attempt(io.open, "/a/b")
-    if error: fail("timeout: " + error)
+    if error: raise_timeout("timeout: " + error)

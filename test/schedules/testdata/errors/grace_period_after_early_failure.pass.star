@@ -11,5 +11,5 @@ def run(io, rank):
     if wait(io, "/ready"):
         return
     if not is_alive:
-        fail("timeout without a sign of progress")
+        raise_timeout("timeout without a sign of progress")
     wait(io, "/ready") or fail("timeout")

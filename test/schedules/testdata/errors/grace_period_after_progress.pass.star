@@ -9,4 +9,4 @@ def run(io, rank):
     alive = io.exists("/a")
     if wait(io, "/b"): return
     if alive and wait(io, "/b"): return
-    fail("timeout")
+    raise_timeout("timeout")

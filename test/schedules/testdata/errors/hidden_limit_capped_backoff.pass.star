@@ -8,4 +8,4 @@ def run(io, rank):
         if io.size("/f") == 2: return
         waited += delay
         if delay < 4: delay *= 2
-    fail("timeout")
+    raise_timeout("timeout")

@@ -6,4 +6,4 @@ def run(io, rank):
     while state["left"] > 0:
         state["left"] -= 1
         if io.exists("/a") and io.exists("/b"): return
-    fail("timeout")
+    raise_timeout("timeout")

@@ -7,4 +7,4 @@ def run(io, rank):
     while state["left"] > 0:
         state["left"] -= 1
         if io.size("/f") == 2: return
-    fail("timeout")
+    raise_timeout("timeout")

@@ -7,4 +7,4 @@ def run(io, rank):
     while not done and n < 3:
         if io.size("/f") == 2: done = True
         else: n += 1
-    if not done: fail("timeout")
+    if not done: raise_timeout("timeout")

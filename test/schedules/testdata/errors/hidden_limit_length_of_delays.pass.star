@@ -10,4 +10,4 @@ def run(io, rank):
         if io.size("/f") == 2: return
         waited += DELAYS[n]
         n += 1
-    fail("timeout")
+    raise_timeout("timeout")

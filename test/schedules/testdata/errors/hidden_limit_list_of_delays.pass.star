@@ -5,5 +5,5 @@ def run(io, rank):
         f = io.open("/f"); io.write(f,0,"a"); io.write(f,1,"b"); return
     delays = [1,2,4]
     while io.size("/f") < 2:
-        if not delays: fail("timeout")
+        if not delays: raise_timeout("timeout")
         delays.pop(0)

@@ -7,4 +7,4 @@ def run(io, rank):
     while len(sizes) < 3:
         sizes.append(io.size("/f"))
         if sizes[-1] == 2: return
-    fail("timeout")
+    raise_timeout("timeout")

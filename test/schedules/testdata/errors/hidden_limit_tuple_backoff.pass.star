@@ -7,4 +7,4 @@ def run(io, rank):
     while waited < 5:
         if io.size("/f") == 2: return
         waited, delay = waited + delay, delay * 2
-    fail("timeout")
+    raise_timeout("timeout")

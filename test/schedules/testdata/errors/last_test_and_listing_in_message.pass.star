@@ -13,4 +13,4 @@ def run(io, rank):
         n = len(io.list_dir("/"))
         if n == ranks - 1:
             break
-    len(io.list_dir("/")) == ranks - 1 or fail("only %s" % io.list_dir("/"))
+    len(io.list_dir("/")) == ranks - 1 or raise_timeout("only %s" % io.list_dir("/"))

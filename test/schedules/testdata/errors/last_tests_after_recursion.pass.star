@@ -11,4 +11,4 @@ def run(io, rank):
             retry(n - 1)
     retry(4)
     for p in ("/data", "/done"):
-        io.exists(p) or fail("no " + p)
+        io.exists(p) or raise_timeout("no " + p)

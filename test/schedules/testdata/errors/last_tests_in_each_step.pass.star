@@ -13,5 +13,5 @@ def run(io, rank):
     for s in range(2):
         wait(io, "/done%d" % s)
         for p in ("/data%d" % s, "/done%d" % s):
-            io.exists(p) or fail("no " + p)
+            io.exists(p) or raise_timeout("no " + p)
         touch(io, "/out%d" % s)

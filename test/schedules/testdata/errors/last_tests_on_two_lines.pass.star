@@ -15,5 +15,5 @@ def run(io, rank):
         touch(io, "/done")
         return
     wait(io, "/done")
-    io.exists("/data") or fail("no data")
-    io.exists("/done") or fail("timeout")
+    io.exists("/data") or raise_timeout("no data")
+    io.exists("/done") or raise_timeout("timeout")

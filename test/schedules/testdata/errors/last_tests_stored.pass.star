@@ -15,4 +15,4 @@ def run(io, rank):
     wait(io, "/done")
     a = io.exists("/a")
     b = io.exists("/b")
-    a and b or fail("timeout")
+    a and b or raise_timeout("timeout")

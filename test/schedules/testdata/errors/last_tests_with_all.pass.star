@@ -13,4 +13,4 @@ def run(io, rank):
         touch(io, "/done")
         return
     wait(io, "/done")
-    all([io.exists(p) for p in ["/a", "/b"]]) or fail("timeout")
+    all([io.exists(p) for p in ["/a", "/b"]]) or raise_timeout("timeout")

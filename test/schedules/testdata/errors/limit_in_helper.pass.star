@@ -5,7 +5,7 @@ def run(io, rank):
         def tick():
             t[0] += 1
             if t[0] > 4:
-                fail("timeout")
+                raise_timeout("timeout")
         while not io.exists("/ready"):
             tick()
     if rank >= 1:

@@ -14,4 +14,4 @@ def run(io, rank):
         if n == ranks - 1:
             break
     print(io.list_dir("/"))
-    n >= 1 or fail("none")
+    n >= 1 or raise_timeout("none")

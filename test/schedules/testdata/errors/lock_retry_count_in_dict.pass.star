@@ -4,5 +4,5 @@ def run(io, rank):
     while io.attempt(io.mkdir, "/lock"):
         state["count"] += 1
         if state["count"] > 3:
-            fail("timeout")
+            raise_timeout("timeout")
     io.rmdir("/lock")

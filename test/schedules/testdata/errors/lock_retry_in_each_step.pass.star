@@ -8,7 +8,7 @@ def run(io, rank):
             error = io.attempt(lock, io)
             if error == None:
                 break
-            delays or fail("timeout")
+            delays or raise_timeout("timeout")
             delays = delays[1:]
         io.close(io.create("/out%d.%d" % (rank, step)))
         io.rmdir("/lock")

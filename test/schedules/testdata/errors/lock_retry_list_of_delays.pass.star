@@ -3,7 +3,7 @@ def acquire(io):
     delays = [1, 2, 4]
     while io.attempt(io.mkdir, "/lock"):
         if not delays:
-            fail("timeout")
+            raise_timeout("timeout")
         delays.pop()
 def run(io, rank):
     acquire(io)

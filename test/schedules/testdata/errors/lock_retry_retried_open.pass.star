@@ -7,5 +7,5 @@ def run(io, rank):
     delays = [1, 2, 4]
     while io.attempt(io.open, "/a"):
         if not delays:
-            fail("timeout")
+            raise_timeout("timeout")
         delays.pop(0)

@@ -5,6 +5,6 @@ def run(io, rank):
             return io.exists("/ready") or b(n)
         def b(n):
             return n > 0 and a(n - 1)
-        a(4) or fail("timeout")
+        a(4) or raise_timeout("timeout")
     if rank >= 1:
         io.create("/ready")

@@ -9,4 +9,5 @@ def run(io, rank):
     for _ in range(5):
         if not is_ready:
             is_ready = io.exists("/ready")
+    io.exists("/input") or raise_timeout("timeout")
     io.read_file("/input")

@@ -9,5 +9,6 @@ def run(io, rank):
         is_ready = False
         for _ in range(4):
             is_ready = is_ready or io.exists("/ready")
+        io.exists("/input") or raise_timeout("timeout")
         io.read_file("/input")
         touch(io, "/out%d" % step)

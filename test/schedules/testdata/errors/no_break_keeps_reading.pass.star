@@ -9,4 +9,4 @@ def run(io, rank):
     for _ in range(5):
         if io.exists("/ready"):
             is_ready = True
-    is_ready or fail("timeout")
+    is_ready or raise_timeout("timeout")

@@ -11,4 +11,4 @@ def run(io, rank):
             touch(io, "/a")
             touch(io, "/b")
             is_done = True
-    is_done or fail("timeout")
+    is_done or raise_timeout("timeout")

@@ -8,4 +8,4 @@ def run(io, rank):
         found = [r for r in range(2) if io.exists("/ready%d" % r)]
         if len(found) == 2:
             break
-    found or fail("timeout: no producer")
+    found or raise_timeout("timeout: no producer")

@@ -8,6 +8,6 @@ def run(io, rank):
             if not pending:
                 break
         if pending:
-            fail("timeout")
+            raise_timeout("timeout")
     if rank >= 1:
         io.create("/d%d" % rank)

@@ -10,4 +10,4 @@ def run(io, rank):
     for _ in range(4):
         if not pending: break
         pending = [p for p in pending if not io.exists(p)]
-    if pending: fail("timeout")
+    if pending: raise_timeout("timeout")

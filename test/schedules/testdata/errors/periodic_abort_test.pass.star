@@ -6,6 +6,6 @@ def run(io, rank):
                 return
             if attempt % 4 == 3 and io.exists("/abort"):
                 return
-        fail("timeout")
+        raise_timeout("timeout")
     if rank >= 1:
         io.create("/ready")

@@ -17,4 +17,4 @@ def run(io, rank):
                 break
         count += 1
         if count > 2:
-            fail("timeout")
+            raise_timeout("timeout")

@@ -5,4 +5,4 @@ def run(io, rank):
     for attempt in range(4):
         if io.exists("/ready"): return
         if attempt == 1: print("slow", io.exists("/progress"))
-    fail("timeout")
+    raise_timeout("timeout")

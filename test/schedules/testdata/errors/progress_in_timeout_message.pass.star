@@ -7,4 +7,4 @@ def wait(io, path):
 def run(io, rank):
     if rank == 0:
         return [io.create("/progress"), io.create("/ready")]
-    wait(io, "/ready") or fail("timeout", io.exists("/progress"), io.exists("/ready"))
+    wait(io, "/ready") or raise_timeout("timeout", io.exists("/progress"), io.exists("/ready"))

@@ -10,4 +10,4 @@ def run(io, rank):
     if rank == 0:
         return [io.create("/input"), io.create("/stop")]
     if not wait(io, "/stop"):
-        fail("timeout")
+        raise_timeout("timeout")

@@ -8,4 +8,4 @@ def run(io, rank):
         count = len([r for r in range(3) if io.exists("/ready%d" % r)])
         if count == 3:
             break
-    count >= 2 or fail("only %d are ready" % count)
+    count >= 2 or raise_timeout("only %d are ready" % count)

@@ -10,4 +10,4 @@ def run(io, rank):
         names = io.list_dir("/d")
         if len(names) == 2:
             break
-    names or fail("timeout %s" % io.list_dir("/d"))
+    names or raise_timeout("timeout %s" % io.list_dir("/d"))

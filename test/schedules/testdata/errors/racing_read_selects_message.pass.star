@@ -10,4 +10,4 @@ def run(io, rank):
     has_input = io.exists("/input")
     if wait(io, "/stop"):
         return
-    fail("slow" if has_input else "not started")
+    raise_timeout("slow" if has_input else "not started")

@@ -19,4 +19,4 @@ def run(io, rank):
     while n < ranks - 1 and tries < 3:
         n = count(io)
         tries += 1
-    n >= 1 or fail("no quorum")
+    n >= 1 or raise_timeout("no quorum")

@@ -15,4 +15,5 @@ def run(io, rank):
         return touch(io, "/ready")
     for s in range(3):
         wait(io, 3)
+        io.exists("/input") or raise_timeout("timeout")
         io.read_file("/input")

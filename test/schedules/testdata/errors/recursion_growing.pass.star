@@ -5,7 +5,7 @@ def run(io, rank):
     if rank == 0:
         def wait(count):
             if io.size("/f") < 4:
-                count > 0 or fail("timeout")
+                count > 0 or raise_timeout("timeout")
                 wait(count - 1)
         wait(2)
     if rank >= 1:

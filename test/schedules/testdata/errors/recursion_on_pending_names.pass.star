@@ -11,5 +11,7 @@ def run(io, rank):
     if rank < 2:
         return touch(io, "/r%d" % rank)
     wait(io, ["r0", "r1"], 3)
+    io.exists("/r0") or raise_timeout("timeout")
     io.read_file("/r0")
+    io.exists("/r1") or raise_timeout("timeout")
     io.read_file("/r1")

@@ -6,7 +6,7 @@ def wait_all(io, paths, left):
         return
     if io.exists(paths[0]):
         return wait_all(io, paths[1:], left)
-    left or fail("timeout")
+    left or raise_timeout("timeout")
     wait_all(io, paths, left - 1)
 def run(io, rank):
     if rank == 0:

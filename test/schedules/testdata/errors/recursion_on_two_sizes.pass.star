@@ -20,4 +20,5 @@ def run(io, rank):
         io.write(io.open("/log"), 0, "ab")
         return
     wait(io, 1, 3)
+    io.exists("/input") or raise_timeout("timeout")
     io.read_file("/input")

@@ -1,7 +1,7 @@
 ranks = 2
 def acquire(io, delays):
     if io.attempt(io.mkdir, "/d/lock"):
-        delays or fail("timeout")
+        delays or raise_timeout("timeout")
         acquire(io, delays[1:])
 def run(io, rank):
     if rank == 0:

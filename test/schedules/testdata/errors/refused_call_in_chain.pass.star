@@ -7,6 +7,7 @@ def wait(io, path):
 def run(io, rank):
     if rank > 0:
         wait(io, "/ready%d" % (rank - 1))
+        io.exists("/data%d" % (rank - 1)) or raise_timeout("timeout")
         io.open("/data%d" % (rank - 1))
     io.create("/data%d" % rank)
     io.create("/ready%d" % rank)

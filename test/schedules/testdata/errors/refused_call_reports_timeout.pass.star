@@ -8,4 +8,5 @@ def run(io, rank):
     if rank == 0:
         return io.create("/ready")
     if not wait(io, "/ready"):
+        io.exists("/ready") or raise_timeout("timeout")
         io.open("/ready")

@@ -19,4 +19,4 @@ def run(io, rank):
         if io.exists("/ans"):
             return
         touch(io, "/req")
-    fail("timeout")
+    raise_timeout("timeout")

@@ -17,5 +17,5 @@ def run(io, rank):
     for size in [1, 2]:
         if not wait_size(io, size):
             if size == 1:
-                fail("timeout")
+                raise_timeout("timeout")
             print("no trailer")

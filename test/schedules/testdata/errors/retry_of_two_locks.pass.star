@@ -7,7 +7,7 @@ def run(io, rank):
                 break
             io.rmdir("/a")
         if not delays:
-            fail("timeout")
+            raise_timeout("timeout")
         delays.pop()
     io.rmdir("/a")
     io.rmdir("/b")

@@ -9,5 +9,5 @@ def run(io, rank):
     delays = [1, 2, 4]
     while io.attempt(io.open, "/a") or io.attempt(io.open, "/b"):
         if not delays:
-            fail("timeout")
+            raise_timeout("timeout")
         delays.pop()

@@ -7,6 +7,6 @@ def run(io, rank):
         return
     delays = [1, 2]
     while io.attempt(io.mkdir, "/d/lock"):
-        delays or fail("timeout")
+        delays or raise_timeout("timeout")
         delays.pop()
     io.rmdir("/d/lock")

@@ -8,7 +8,7 @@ def run(io, rank):
     if rank == 0:
         missing = [path for path in ["/a", "/b"] if not poll(io, path, 5)]
         if missing:
-            fail("timeout", missing)
+            raise_timeout("timeout", missing)
     else:
         io.create("/a")
         io.create("/b")

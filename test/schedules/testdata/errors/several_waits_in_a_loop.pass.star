@@ -10,7 +10,7 @@ def run(io, rank):
         for path in ["/a", "/b"]:
             is_found = poll(io, path, 5)
             is_complete = is_complete and is_found
-        is_complete or fail("timeout")
+        is_complete or raise_timeout("timeout")
     else:
         io.create("/a")
         io.create("/b")

@@ -8,7 +8,7 @@ def run(io, rank):
             if io.exists("/ready"):
                 return
             io.write(log, io.size("/log"), "w")
-        fail("timeout")
+        raise_timeout("timeout")
     if rank >= 1:
         io.write(io.open("/log"), io.size("/log"), "r")
         io.create("/ready")

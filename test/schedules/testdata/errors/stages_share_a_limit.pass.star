@@ -14,4 +14,4 @@ def run(io, rank):
             n += 1
             if n == 2:
                 break
-    n == 2 or fail("timeout")
+    n == 2 or raise_timeout("timeout")

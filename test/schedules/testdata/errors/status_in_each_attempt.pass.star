@@ -6,6 +6,6 @@ def run(io, rank):
             if io.exists("/ready"):
                 return
             io.write(f, 0, "attempt %d" % i)
-        fail("timeout")
+        raise_timeout("timeout")
     if rank >= 1:
         io.create("/ready")

@@ -5,6 +5,6 @@ def run(io, rank):
         while waited < 2.0 and not io.exists("/ready"):
             waited += 0.5
         if waited >= 2.0:
-            fail("timeout")
+            raise_timeout("timeout")
     if rank >= 1:
         io.create("/ready")

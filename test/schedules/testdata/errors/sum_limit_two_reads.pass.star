@@ -5,7 +5,7 @@ def run(io, rank):
         while waited < 2.0 and not (io.exists("/a") and io.exists("/b")):
             waited += 0.5
         if waited >= 2.0:
-            fail("timeout")
+            raise_timeout("timeout")
     if rank >= 1:
         io.create("/a")
         io.create("/b")

@@ -7,4 +7,4 @@ def run(io, rank):
         if len(io.list_dir("/")) == len(paths):
             break
     for path in paths:
-        io.exists(path) or fail("timeout: no " + path)
+        io.exists(path) or raise_timeout("timeout: no " + path)

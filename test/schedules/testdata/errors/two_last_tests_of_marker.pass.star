@@ -7,4 +7,4 @@ def run(io, rank):
         if io.exists("/done"):
             break
     for path in ("/data", "/done"):
-        io.exists(path) or fail("timeout: no " + path)
+        io.exists(path) or raise_timeout("timeout: no " + path)

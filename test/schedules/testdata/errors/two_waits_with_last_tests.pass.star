@@ -15,4 +15,4 @@ def run(io, rank):
     if rank:
         put(io, "/in", "x")
         return touch(io, "/a")
-    wait(io, "/a") or wait(io, "/a") or fail("timeout")
+    wait(io, "/a") or wait(io, "/a") or raise_timeout("timeout")

@@ -14,4 +14,4 @@ def wait(io, last, left):
 def run(io, rank):
     if rank:
         return put(io, "/a", "x")
-    wait(io, -1, 4) or fail("timeout")
+    wait(io, -1, 4) or raise_timeout("timeout")

@@ -12,4 +12,4 @@ def run(io, rank):
             stable += 1
             if stable == 2:
                 break
-    stable == 2 or fail("timeout")
+    stable == 2 or raise_timeout("timeout")

@@ -14,4 +14,4 @@ def run(io, rank):
         ok = wait(io, "/a", 2)
         if not ok:
             touch(io, "/late%d" % s)
-    ok or fail("timeout")
+    ok or raise_timeout("timeout")

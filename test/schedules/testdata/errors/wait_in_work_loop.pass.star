@@ -11,4 +11,5 @@ def run(io, rank):
         for _ in range(2):
             if io.exists("/grid"):
                 break
+        io.exists("/grid") or raise_timeout("timeout")
         put(io, "/" + name, io.read_file("/grid"))

@@ -15,5 +15,5 @@ def run(io, rank):
         while not wait(io, "/a", 2):
             budget -= 1
             if budget == 0:
-                fail("timeout")
+                raise_timeout("timeout")
         touch(io, "/o%d" % s)

@@ -21,4 +21,4 @@ def run(io, rank):
     for r in range(2):
         for s in range(2):
             done[s] = wait_for_path(io, "/done%d" % s)
-    all(done.values()) or fail("timeout")
+    all(done.values()) or raise_timeout("timeout")

@@ -19,4 +19,4 @@ def run(io, rank):
         ok = wait(io, "/a")
         if ok:
             touch(io, "/ack")
-    ok or fail("timeout")
+    ok or raise_timeout("timeout")

@@ -20,4 +20,4 @@ def run(io, rank):
     for s in range(2):
         if not wait_for_path(io, "/done"):
             slow += 1
-    slow < 2 or fail("timeout")
+    slow < 2 or raise_timeout("timeout")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/contract/schedule"
@@ -15,7 +14,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-func TestTimeoutAfterANewResultIsNoFinding(t *testing.T) {
+func TestDeclaredTimeoutAfterANewResultIsNoFinding(t *testing.T) {
 	t.Parallel()
 	for name, code := range map[string]string{
 		"later loop": `delays = [1, 2]
@@ -24,34 +23,28 @@ func TestTimeoutAfterANewResultIsNoFinding(t *testing.T) {
             for _ in range(2):
                 if io.exists("/b"):
                     break
-            fail("timeout")
+            raise_timeout("timeout")
         delays.pop(0)`,
 		"stored result": `count, previous, is_stable = 0, None, False
     while count < 3 and not is_stable:
         names = io.list_dir("/")
         count += 1
         is_stable, previous = len(names) == 2 and names == previous, names
-    is_stable or fail("timeout")`,
+    is_stable or raise_timeout("timeout")`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := "ranks = 2\ndef run(io, rank):\n    if rank == 1:\n        return [io.create(\"/a\"), io.create(\"/b\")]\n    " + code + "\n"
-			var violation error
 			for _, recorded := range recordScript(t, source, workload.Options{NewSelector: newSelector}) {
 				if messages := listRankErrors(recorded); messages != nil {
-					violation = fmt.Errorf("an execution has the errors %q, expected none", messages)
+					t.Errorf("an execution has the errors %q, expected none", messages)
 				}
-			}
-			if name == "later loop" {
-				testutil.ExpectKnownBug(t, "A correct poll can be `FAILED` if it has no numeric limit", violation)
-			} else if violation != nil {
-				t.Error(violation)
 			}
 		})
 	}
 }
 
-func TestBoundCoversAnErrorWhoseTimeoutIsToleratedOnlyAfterTwoReversals(t *testing.T) {
+func TestBoundCoversAnErrorAfterATimeoutAndARace(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 3
 def wait(io):
@@ -74,30 +67,6 @@ def run(io, rank):
 	}
 }
 
-// In each script of testdata/partial_results, a longer limit avoids the error in every schedule.
-func TestTimeoutOfARankThatAcceptsAPartialResultIsNoFinding(t *testing.T) {
-	t.Parallel()
-	for _, path := range testutil.RequireValue(filepath.Glob("testdata/partial_results/*.star"))(t) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
-			testutil.ExpectKnownBug(t, "A `fail` after a timeout is `FAILED` if the rank elsewhere accepts a timeout of that wait", violation)
-		})
-	}
-}
-
-// The same holds for testdata/unrecognized_waits. Each script makes the calls of a work loop, or of a race after a timeout.
-func TestWaitThatResemblesAWorkLoopIsNoFinding(t *testing.T) {
-	t.Parallel()
-	for _, path := range testutil.RequireValue(filepath.Glob("testdata/unrecognized_waits/*.star"))(t) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			_, violation := searchScript(t, string(testutil.RequireValue(os.ReadFile(path))(t)), -1)
-			testutil.ExpectKnownBug(t, "A correct wait is `FAILED` if it resembles a work loop", violation)
-		})
-	}
-}
-
 func TestRaceAfterAWorkLoopThatWaitsAndKeepsItsResultsInMemoryIsAFinding(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2
@@ -114,11 +83,9 @@ def run(io, rank):
             fields.append(step)
     fields or fail("no output")
 `
-	var violation error
 	if _, err := searchScript(t, source, -1); err == nil {
-		violation = errors.New("the complete search lacks the error")
+		t.Error("the complete search lacks the error")
 	}
-	testutil.ExpectKnownBug(t, "A missing barrier passes if a loop waits for the same file in each step", violation)
 }
 
 func TestBoundCoversAnErrorThatResemblesATimeout(t *testing.T) {
@@ -146,15 +113,14 @@ def run(io, rank):
     for index in range(2):
         if wait(io):
             break
-        index < 1 or fail("timeout")
+        index < 1 or raise_timeout("timeout")
 `
 	quorum := string(testutil.RequireValue(os.ReadFile("testdata/errors/read_before_loop.pass.star"))(t))
 	for name, source := range map[string]string{"rounds": rounds, "quorum": quorum} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testutil.RequireValue(searchScript(t, source, -1))(t)
-			_, violation := searchScriptToBound(t, source, 0, 2)
-			testutil.ExpectKnownBug(t, "A script with enough classes for a bounded search can be `FAILED`", violation)
+			testutil.RequireValue(searchScriptToBound(t, source, 0, 2))(t)
 		})
 	}
 }
@@ -165,20 +131,13 @@ func TestRecursiveWaitWhoseStagesHaveEqualResultsIsNoFinding(t *testing.T) {
 def wait(io, names, left):
     if not names:
         return
-    left or fail("timeout")
+    left or raise_timeout("timeout")
     if names[0] in io.list_dir("/"):
         return wait(io, names[1:], left)
     wait(io, names, left - 1)
 def run(io, rank):
     [io.create("/b"), io.create("/a")] if rank else wait(io, ["a", "b"], 3)
 `
-	testutil.RequireValue(searchScript(t, source, -1))(t)
-}
-
-func TestMarkerThatIsRemovedDuringTheLastAttemptIsNoFinding(t *testing.T) {
-	t.Parallel()
-	source := generateWaitingScript(1153).source
-	testutil.RequireValue(searchScriptToBound(t, source, 0, 2))(t)
 	testutil.RequireValue(searchScript(t, source, -1))(t)
 }
 
@@ -294,19 +253,6 @@ def run(io, rank):
 	}
 }
 
-func TestBoundCoversAnErrorAfterAReadOfATransientMarker(t *testing.T) {
-	t.Parallel()
-	source := generateWaitingScript(8001737).source
-	if _, err := searchScript(t, source, -1); err == nil {
-		t.Error("the complete search lacks the error")
-	}
-	var violation error
-	if _, err := searchScriptToBound(t, source, 0, 1); err == nil {
-		violation = errors.New("the classes with up to 1 preemption lack the error")
-	}
-	testutil.ExpectKnownBug(t, "`BOUNDED` can cover a `fail` that needs a timeout and an earlier read of what the wait itself polls", violation)
-}
-
 func TestRaceAfterAWorkLoopThatOnlyPrintsIsAFinding(t *testing.T) {
 	t.Parallel()
 	const source = `ranks = 2
@@ -320,9 +266,7 @@ def run(io, rank):
         print("compute", step)
     io.exists("/data") or fail("no input")
 `
-	var violation error
 	if _, err := searchScript(t, source, -1); err == nil {
-		violation = errors.New("the complete search lacks the error")
+		t.Error("the complete search lacks the error")
 	}
-	testutil.ExpectKnownBug(t, "A missing barrier passes after a loop that only prints and tests a stop flag", violation)
 }
