@@ -67,7 +67,9 @@ func TestFixedNeedsEvidence(t *testing.T) {
 	w.writeHelperScript("a.star")
 	w.writeFile("baseline.json", w.runCommand(1, "check", "a.star", "--json", "--witness-directory", "witnesses").stdout)
 	w.writeHelperScript("a.star", `publish_file(io, "/scratch", False)`, "")
-	w.requireSubstrings(w.runCommand(0, "verify", w.findWitness("witnesses"), "--workload", "a.star").stdout, "absent: ", "changed: workload")
+	verify := []string{"verify", w.findWitness("witnesses"), "--workload", "a.star"}
+	w.requireSubstrings(w.runCommand(3, verify...).stdout, "absent: ", "changed: workload", "--allow-absent")
+	w.requireSubstrings(w.runCommand(0, append(verify, "--allow-absent")...).stdout, "absent: ", "changed: workload")
 	w.writeHelperScript("a.star", "if is_synced", "if True")
 	w.requireSubstrings(w.runCommand(0, "check", "a.star", "--baseline", "baseline.json").stdout, "[application, fixed]")
 	otherModel := w.runCommand(0, "check", "a.star", "--baseline", "baseline.json", "--model", "ext4-journal")
@@ -79,7 +81,7 @@ func TestFixedNeedsEvidence(t *testing.T) {
 	w.requireSubstrings(withoutCheck.stdout, "[application, absent]", "changed: check", "the workload has no check")
 	witnesses, err := os.ReadDir(w.getPath("witnesses"))
 	w.requireSuccess(err)
-	w.requireSubstrings(w.runCommand(3, "verify", "witnesses/"+witnesses[0].Name(), "--workload", "a.star").stdout, "absent: ")
+	w.requireSubstrings(w.runCommand(3, "verify", "witnesses/"+witnesses[0].Name(), "--workload", "a.star", "--allow-absent").stdout, "absent: ")
 }
 
 func TestEveryInputIsAccountedFor(t *testing.T) {

@@ -11,23 +11,19 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input"
-	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/internal/result/sensitivity"
 	"lakemoor.example/crashcut/internal/result/triage"
 	"lakemoor.example/crashcut/internal/result/witness"
-	"lakemoor.example/crashcut/sdk/task"
 )
 
 type verifyFlags struct {
 	targetPath, workloadPath string
+	allowsAbsent             bool
 	budgets                  optionFlags
 	reporting                reportFlags
 	confinement              sandboxFlags
@@ -39,7 +35,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify WITNESS [--target FILE]",
 		Short: "Test whether another build fixes a finding",
 		Long: "Record the workload of a witness again with another build, with the same seed and disks, and judge\n" +
-			"every state. The result is fixed (exit status 0), absent (0 with the same check and settings, else 3),\n" +
+			"every state. The result is fixed (exit status 0), absent (3, or 0 with --allow-absent),\n" +
 			"still failing (1) or inconclusive (3, or 5 after an error).",
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: completeExtensions("witness"),
@@ -53,6 +49,7 @@ func newVerifyCommand() *cobra.Command {
 	addConfigFlag(command)
 	addTargetFlag(command, &flags.targetPath)
 	command.Flags().StringVar(&flags.workloadPath, "workload", "", "record the corrected script `FILE` instead of the witness's own")
+	command.Flags().BoolVar(&flags.allowsAbsent, "allow-absent", false, "exit with 0 for the result absent, if the check and the settings are unchanged")
 	flags.budgets.addBudgetFlags(command)
 	flags.confinement.addFlags(command)
 	flags.reporting.addFlags(command)
@@ -112,42 +109,11 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		}
 		earlier := analysis.SummarizeInputs(recorded, stored.Spec)
 		earlier.AddCoverage(selectUnmarkedLabels(recorded, jobReport.Coverage.ListItems(report.UnmarkedLabels)))
-		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks)
-		if status == exitPassed && strings.HasPrefix(conclusion, string(triage.Absent)) {
-			reason, err := explainSkippedAssertion(command.Context(), host, stored.Finding, recorded, output.getJobs()[0].Spec.Trace)
-			if err != nil {
-				return err
-			} else if reason != "" {
-				conclusion, status = conclusion+"; the check may skip an assertion, because "+reason, exitIncomplete
-			}
-		}
+		conclusion, status := describeVerification(stored.Finding, earlier, jobReport, output.risks, flags.allowsAbsent)
 		fmt.Fprintf(conclusionOutput, "\n%s\n", render.EscapeText(conclusion))
 		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
-}
-
-// explainSkippedAssertion returns why the trace in the blob current may not exercise the assertion that has detected found, or "".
-func explainSkippedAssertion(ctx context.Context, host *machine, found report.Finding, earlier *trace.Trace, current digest.Hash) (string, error) {
-	path, err := host.GetBlobPath(ctx, current)
-	if err != nil {
-		return "", err
-	}
-	recorded, err := trace.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	if unused := finding.ListUnusedPaths(found, earlier, recorded); len(unused) > 0 {
-		return "the script no longer makes the same changes to " + strings.Join(unused, ", "), nil
-	}
-	if found.Layer != string(task.Application) || !sourcetext.IsRecordingOfRun(earlier) || !sourcetext.IsRecordingOfRun(recorded) {
-		return "", nil
-	}
-	file, err := sensitivity.FindUncheckedFile(ctx, found, earlier, recorded)
-	if file == "" {
-		return "", err
-	}
-	return "it no longer detects an outdated " + file + " at any point of the run", nil
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.
@@ -159,7 +125,7 @@ func selectUnmarkedLabels(recorded *trace.Trace, labels []string) report.Coverag
 
 // describeVerification relates current to expected. earlier has the witness's configuration.
 func describeVerification(
-	expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks,
+	expected report.Finding, earlier report.Summary, current report.Report, risks triage.Risks, allowsAbsent bool,
 ) (string, exitStatus) {
 	subject, absence := "finding "+expected.ID, triage.ExplainAbsence(expected, earlier, current)
 	if expected.ID == "" {
@@ -175,9 +141,14 @@ func describeVerification(
 	case absence.Change == triage.Fixed:
 		return "fixed: " + subject + " is gone, and every state was judged", exitPassed
 	}
-	status := exitIncomplete
-	if absence.HasSameCriteria {
-		status = exitPassed
+	conclusion := "absent: no state has " + subject + "; " + absence.Reason
+	switch {
+	case !absence.HasSameCriteria:
+		return conclusion, exitIncomplete
+	case allowsAbsent:
+		return conclusion, exitPassed
 	}
-	return "absent: no state has " + subject + "; " + absence.Reason, status
+	// An edit can also silence a check, and no test tells that from a fix.
+	covered := cmp.Or(strings.Join(expected.Files, ", "), "the changed workload")
+	return conclusion + ". If the check still covers " + covered + ", repeat this command with --allow-absent", exitIncomplete
 }

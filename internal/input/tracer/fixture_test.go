@@ -80,7 +80,7 @@ func recordExecutions(t *testing.T, options Options) []*trace.Trace {
 	executions := testutil.RequireValue(Record(t.Context(), options))(t)
 	t.Log(len(executions), "executions:", executions[0].Execution.Coverage)
 	for _, entry := range executions[0].Execution.Coverage {
-		if entry.Kind != sdktrace.ScheduleBound && entry.Kind != sdktrace.CallOrders && entry.Kind != trace.ExcludedNames && entry.Kind != furtherSchedules {
+		if entry.Kind != sdktrace.ScheduleBound && entry.Kind != trace.ExcludedNames && entry.Kind != furtherSchedules {
 			t.Errorf("unexpected coverage %+v", entry)
 		}
 	}

@@ -96,9 +96,9 @@ func (t *orderingTest) formatBound() string {
 const furtherSchedules = "further_schedules"
 
 // runLastPlans outlasts sleeps and holds further reads. How many of those reruns a program needs depends on its timing, so they
-// change neither the bound nor the overtaken kinds, by which a baseline recognizes an unchanged program.
+// do not change the bound.
 func (t *orderingTest) runLastPlans(ctx context.Context) error {
-	previousRerunCount, overtakenKinds := t.rerunCount, slices.Clone(t.overtakenKinds)
+	previousRerunCount := t.rerunCount
 	t.bound = t.formatBound()
 	// A hold past real sleeps can use up the time, so the reads come first.
 	for _, runStage := range []func(context.Context) error{t.runFurtherReadPlans, t.repeatSleepPlans} {
@@ -106,7 +106,7 @@ func (t *orderingTest) runLastPlans(ctx context.Context) error {
 			return err
 		}
 	}
-	if t.overtakenKinds = overtakenKinds; t.rerunCount > previousRerunCount {
+	if t.rerunCount > previousRerunCount {
 		const text = "further tested schedules, with holds past sleeps or other held reads"
 		t.coverage = append(t.coverage, sdktrace.ScheduleCoverage{Kind: furtherSchedules, Text: text, Count: t.rerunCount - previousRerunCount})
 	}
@@ -344,9 +344,7 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 		isHeld[hold.StepIndex], t.isConcurrent = true, t.isConcurrent || !hold.IsAwaited
 		isTested[hold.StepIndex], t.isShortened[hold.StepIndex] = !hold.IsLate, hold.IsShortened && !hold.IsLate
 		if hold.ReorderedCount > 0 {
-			step := t.baseline.Steps[hold.StepIndex]
 			t.overtakenSteps, t.isOvertaken[hold.StepIndex] = append(t.overtakenSteps, hold.StepIndex), true
-			t.overtakenKinds = append(t.overtakenKinds, formatCallKind(step.Op, getRootedPath(step.Path, t.request.Roots)))
 		}
 		if hold.HasPendingTimeout && !hold.IsLate {
 			t.timedSteps = append(t.timedSteps, hold.StepIndex)

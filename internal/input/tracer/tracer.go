@@ -72,12 +72,6 @@ type recording struct {
 	// executions starts with the baseline.
 	executions []*execution
 	coverage   []sdktrace.ScheduleCoverage
-	// callOrders is the result of hashCallOrders for the baseline.
-	callOrders string
-	// overtakenKinds has the result of formatCallKind for each held step that another task has overtaken.
-	overtakenKinds []string
-	// initialArguments is the result of findArgumentFiles before the baseline.
-	initialArguments []argumentFile
 }
 
 // Record runs the command and returns the executions of its trace, which have no checker yet. It returns an error if
@@ -92,9 +86,6 @@ func Record(ctx context.Context, options Options) ([]*trace.Trace, error) {
 	for index, e := range r.executions {
 		traces[index] = r.buildTrace(e)
 		traces[index].Execution = sdktrace.Execution{Index: index, Description: e.description}
-	}
-	if slices.ContainsFunc(r.coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound }) {
-		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.CallOrders, Text: r.formatCallOrders()})
 	}
 	traces[0].Execution.Coverage = r.coverage
 	return traces, nil
@@ -147,12 +138,11 @@ func (r *recording) recordExecutions(ctx context.Context) (err error) {
 	if r.setup, err = takeSnapshot(r.request.Roots, r.Exclusions, os.ReadFile); err != nil {
 		return err
 	}
-	r.initialArguments = findArgumentFiles(r.request)
 	baseline, err := r.runBaseline(ctx, r.Options)
 	if err != nil {
 		return err
 	}
-	r.sources, r.callOrders = sourceCache{}, hashCallOrders(baseline, r.request.Roots)
+	r.sources = sourceCache{}
 	if err := r.addExecution(baseline, ""); err != nil {
 		return err
 	}

@@ -75,9 +75,6 @@ func SummarizeInputs(recorded *trace.Trace, spec job.Spec) (summary report.Summa
 		}
 	} else {
 		summary.AddCoverage(finding.ListScheduleCoverage(recorded.Execution)...)
-		if recorded.Execution.Index == 0 {
-			configuration.TasksHash = hashTasks(recorded, summary.Coverage)
-		}
 	}
 	summary.Merge(finding.DecodeContractSummary(recorded.Execution))
 	for _, server := range recorded.Servers {

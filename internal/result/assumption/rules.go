@@ -100,28 +100,6 @@ func ListConsequences(texts []string) (consequences []string) {
 	return rules.ListMissing(consequences)
 }
 
-// ListCalls returns an assumption for each side of texts, with only its call and path, and with keepsOffsets its offset. Such lists
-// imply each other if they relate the same calls in any way. An invalid text, such as None, stays as it is.
-func ListCalls(texts []string, keepsOffsets bool) (calls []string) {
-	for _, text := range texts {
-		a, err := ParseText(text)
-		if err != nil {
-			calls = append(calls, text)
-			continue
-		}
-		for _, side := range []Operation{a.First, a.Second} {
-			call := Operation{Call: side.Call, Path: side.Path}
-			if keepsOffsets {
-				call.Offset = side.Offset
-			}
-			if side.Call != "" {
-				calls = append(calls, Assumption{First: call, Relation: IsAtomic}.String())
-			}
-		}
-	}
-	return calls
-}
-
 // OmitImplied returns texts without each that the remaining ones imply.
 func OmitImplied(texts []string) (kept []string) {
 	rules := NewRules(texts...)

@@ -2,9 +2,6 @@ package report
 
 import "slices"
 
-// CommandHashPrefix marks the elements of Configuration.TasksHash that also cover the command and the files that it names.
-const CommandHashPrefix = "command:"
-
 // Configuration holds what the verdicts of a job depend on, besides the recorded calls. It is zero
 // until the job's first unit has finished, and in the reports of releases that did not record it.
 type Configuration struct {
@@ -42,8 +39,6 @@ type Configuration struct {
 	// and marks, and of restart without syncs.
 	SyncCount   int    `json:"sync_count,omitempty"`
 	ChangesHash string `json:"changes_hash,omitempty"`
-	// TasksHash has a hash of the calls of a concurrent traced program, without offsets and data, for each of its trace.CallOrders.
-	TasksHash string `json:"tasks_hash,omitempty"`
 	// RankCount is 0 in a suite, and for a trace without a target.
 	RankCount int `json:"rank_count,omitempty"`
 	// IsScript is whether the workload is a script's run, whose recording omits no file.
@@ -72,7 +67,6 @@ func mergeConfigurations(a, b Configuration) Configuration {
 		WorkloadHash:         max(a.WorkloadHash, b.WorkloadHash),
 		SyncCount:            max(a.SyncCount, b.SyncCount),
 		ChangesHash:          max(a.ChangesHash, b.ChangesHash),
-		TasksHash:            max(a.TasksHash, b.TasksHash),
 		RankCount:            max(a.RankCount, b.RankCount),
 		UnsynchronizedHash:   max(a.UnsynchronizedHash, b.UnsynchronizedHash),
 		IsScript:             a.IsScript || b.IsScript,

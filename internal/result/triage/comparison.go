@@ -102,17 +102,9 @@ func classifyFinding(finding report.Finding, current report.Summary, baseline []
 func isKnownFrom(finding report.Finding, configuration report.Configuration, earlier report.Summary) bool {
 	isSameJob := hasSameCode(configuration, earlier.Configuration) && hasSameSettings(configuration, earlier.Configuration)
 	hasSameID := func(other report.Finding) bool { return other.ID == finding.ID }
-	hasSameCalls := func(other report.Finding) bool {
-		// An edit can remove a wait and change no call. A further offset is then the only sign of it.
-		keepsOffsets := !isSameTracedProgram(configuration, earlier.Configuration, report.CommandHashPrefix)
-		return hasSameID(other) &&
-			assumption.NewRules(assumption.ListCalls(other.Assumptions, keepsOffsets)...).ImpliesAll(assumption.ListCalls(finding.Assumptions, keepsOffsets))
-	}
 	switch {
 	case isSameJob && configuration.Target == earlier.Configuration.Target && configuration.IsScript && slices.ContainsFunc(earlier.Findings, hasSameID):
 		return true // Another seed can select other executions, and so other assumptions, but adds no bug.
-	case isSameTracedProgram(configuration, earlier.Configuration, "") && slices.ContainsFunc(earlier.Findings, hasSameCalls):
-		return true // Its relations and offsets describe only the orders in which the tasks have run.
 	case isCovered(finding, earlier.Findings):
 		return true
 	}
@@ -126,14 +118,6 @@ func isKnownFrom(finding report.Finding, configuration report.Configuration, ear
 		return hasSameTexts(other, finding) || !isEditedScript && !hasAssumptions(other) && hasSameFiles(other, finding) &&
 			(len(other.Assumptions) == 0 || len(assumption.NewRules(other.Assumptions...).ListMissing(orderings)) == 0)
 	})
-}
-
-// isSameTracedProgram compares only the hashes of the tasks that have hashPrefix.
-func isSameTracedProgram(a, b report.Configuration, hashPrefix string) bool {
-	isShared := func(hash string) bool {
-		return strings.HasPrefix(hash, hashPrefix) && slices.Contains(strings.Fields(b.TasksHash), hash)
-	}
-	return slices.ContainsFunc(strings.Fields(a.TasksHash), isShared) && a.AssertionHash == b.AssertionHash && hasSameSettings(a, b)
 }
 
 // isKnownBugOfBuild reports whether the orderings of the findings of baseline at the code site of finding prevent it too.

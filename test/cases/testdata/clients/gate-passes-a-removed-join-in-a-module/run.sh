@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `--fail-on new` passes a traced program whose imported module has lost its join, if calls of the same kinds already race
-# known-bug: timing
 # requires: /usr/bin/python3
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2

@@ -36,6 +36,6 @@ crashcut check -q -j 2 --skip-fix-tests old.star --witness-directory witnesses >
 TIMEFORMAT='%U %S'
 { time crashcut check -q -j 2 renamed.star >/dev/null 2>&1; } 2>time.txt; report_status control "check of the corrected script" $? 0
 cpu_limit=$(awk '{ printf "%d", 10 * ($1 + $2) + 1 }' time.txt)
-(ulimit -t "$cpu_limit"; crashcut verify -q witnesses/*.witness --workload renamed.star >/dev/null 2>&1)
+(ulimit -t "$cpu_limit"; crashcut verify -q --allow-absent witnesses/*.witness --workload renamed.star >/dev/null 2>&1)
 report_status trigger "verify within $cpu_limit CPU seconds" $? 0
 exit $result

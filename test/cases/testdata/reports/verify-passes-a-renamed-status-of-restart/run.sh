@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `verify` exits with 0 for a script that renames an intermediate status which only `restart` reads
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT

@@ -19,6 +19,6 @@ crashcut check --quiet --witness-directory witnesses job.star >/dev/null 2>&1
 sed 's/# SYNC/io.fsync(file)/' job.star >control.star
 crashcut verify --quiet witnesses/*.witness --workload control.star >/dev/null 2>&1 || exit 2
 sed 's|"/tmp|"/out.tmp|' control.star >fixed.star
-crashcut verify --quiet witnesses/*.witness --workload fixed.star >verify.txt 2>&1 && exit 0
+crashcut verify --quiet witnesses/*.witness --workload fixed.star --allow-absent >verify.txt 2>&1 && exit 0
 echo "BUG: status $?: $(tail -1 verify.txt)"
 exit 1

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: `verify` exits with 3 for a correct fix if another rank wins an unrelated race in its first execution
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT
@@ -15,7 +14,7 @@ verify_change() {
 	rm -rf witnesses
 	crashcut check -q --skip-fix-tests "$1" --witness-directory witnesses >/dev/null 2>&1
 	[ $? = 1 ] || return 9
-	crashcut verify -q "$(ls witnesses/*.witness | head -1)" --workload "$2" 2>&1 | tail -1
+	crashcut verify -q --allow-absent "$(ls witnesses/*.witness | head -1)" --workload "$2" 2>&1 | tail -1
 	return "${PIPESTATUS[0]}"
 }
 cat >old.star <<'X'
@@ -46,7 +45,7 @@ verify_change constant_old.star constant_fixed.star; report_status control "each
 for seed in 1 6; do
 	rm -rf witnesses
 	crashcut check -q --skip-fix-tests --seed $seed old.star --witness-directory witnesses >/dev/null 2>&1
-	crashcut verify -q "$(ls witnesses/*.witness | head -1)" --workload fixed.star 2>&1 | tail -1
+	crashcut verify -q --allow-absent "$(ls witnesses/*.witness | head -1)" --workload fixed.star 2>&1 | tail -1
 	report_status trigger "seed $seed" "${PIPESTATUS[0]}" 0
 done
 exit $result

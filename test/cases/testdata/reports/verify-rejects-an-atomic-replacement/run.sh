@@ -14,7 +14,7 @@ verify_change() {
 	rm -rf witnesses
 	crashcut check -q --skip-fix-tests "$1" --witness-directory witnesses >/dev/null 2>&1
 	[ $? = 1 ] || return 9
-	crashcut verify -q witnesses/*.witness --workload "$2" 2>&1 | tail -1
+	crashcut verify -q --allow-absent witnesses/*.witness --workload "$2" 2>&1 | tail -1
 	return "${PIPESTATUS[0]}"
 }
 cat >old.star <<'X'
