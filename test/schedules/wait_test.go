@@ -229,7 +229,7 @@ def run(io, rank):
         if io.exists("/ready"):
             return
         print("waited", %s)
-    fail("timeout")
+    raise_timeout("timeout")
 `
 	expected := testutil.RequireValue(searchScript(t, fmt.Sprintf(source, "index % 4"), -1))(t)
 	for message, isKnownBug := range map[string]bool{

@@ -12,4 +12,4 @@ def run(io, rank):
         if len(names) == 3:
             break
         n += 1
-    names or fail("timeout")
+    names or raise_timeout("timeout")

@@ -6,7 +6,7 @@ def setup(io):
 def run(io, rank):
     if rank:
         return touch(io, "/d/%d" % rank)
-    collect(io, 3) or fail("timeout")
+    collect(io, 3) or raise_timeout("timeout")
 def collect(io, n):
     names = io.list_dir("/d")
     if len(names) == 3 or n == 0:

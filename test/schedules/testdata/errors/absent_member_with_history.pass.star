@@ -13,4 +13,4 @@ def run(io, rank):
         if len(names) == 3:
             break
         history.append(len(names))
-    names or fail("timeout %s" % history)
+    names or raise_timeout("timeout %s" % history)

@@ -10,4 +10,5 @@ def run(io, rank):
     for _ in range(3):
         if io.exists("/grid") and io.exists("/optional"):
             break
+    io.exists("/grid") or raise_timeout("timeout")
     io.read_file("/grid")

@@ -11,4 +11,5 @@ def run(io, rank):
         pending = [r for r in pending if not io.exists("/d/%d" % r)]
         if not pending:
             break
+    io.exists("/d/1") or raise_timeout("timeout")
     io.read_file("/d/1")

@@ -17,4 +17,4 @@ def run(io, rank):
             idle = 0
         else:
             idle += 1
-    done or fail("timeout: no item")
+    done or raise_timeout("timeout: no item")

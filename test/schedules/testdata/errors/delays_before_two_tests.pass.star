@@ -10,4 +10,4 @@ def run(io, rank):
     while not io.exists("/done") and delays:
         delays.pop()
     for p in ("/data", "/done"):
-        io.exists(p) or fail("no " + p)
+        io.exists(p) or raise_timeout("no " + p)

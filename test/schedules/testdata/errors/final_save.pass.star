@@ -10,7 +10,7 @@ def run(io, rank):
     for step in range(2):
         if not acquire(io):
             if step == 1:
-                fail("timeout on final save")
+                raise_timeout("timeout on final save")
             continue
         touch(io, "/out%d.%d" % (rank, step))
         io.rmdir("/lock")

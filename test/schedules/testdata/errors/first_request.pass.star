@@ -16,4 +16,4 @@ def run(io, rank):
     while wait(io, "/req"):
         io.unlink("/req")
         count += 1
-    count or fail("timeout: no request")
+    count or raise_timeout("timeout: no request")

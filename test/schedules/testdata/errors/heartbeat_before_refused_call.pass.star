@@ -12,4 +12,5 @@ def run(io, rank):
         if io.exists("/a"):
             break
         io.write(f, i, "x")
+    io.exists("/a") or raise_timeout("timeout")
     io.read_file("/a")

@@ -12,4 +12,4 @@ def run(io, rank):
             break
         io.write(f, 0, "x")
     for p in ("/data", "/done"):
-        io.exists(p) or fail("no " + p)
+        io.exists(p) or raise_timeout("no " + p)

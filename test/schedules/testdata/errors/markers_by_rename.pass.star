@@ -18,4 +18,4 @@ def run(io, rank):
         n = len([x for x in names if x.isdigit()])
         if n == 2:
             break
-    n >= 1 or fail("no quorum")
+    n >= 1 or raise_timeout("no quorum")

@@ -11,4 +11,4 @@ def run(io, rank):
         return touch(io, "/ready%d" % rank)
     if wait(io, "/ready0") and wait(io, "/ready1"):
         return
-    io.exists("/ready0") or io.exists("/ready1") or fail("timeout")
+    io.exists("/ready0") or io.exists("/ready1") or raise_timeout("timeout")

@@ -11,4 +11,4 @@ def run(io, rank):
         if n < 3 and io.exists("/i%d" % n):
             io.unlink("/i%d" % n)
             n += 1
-    n == 3 or fail("timeout")
+    n == 3 or raise_timeout("timeout")

@@ -12,4 +12,4 @@ def run(io, rank):
         if len(names) == 2:
             break
         delays.pop()
-    names or fail("timeout")
+    names or raise_timeout("timeout")

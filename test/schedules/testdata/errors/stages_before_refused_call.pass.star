@@ -12,4 +12,5 @@ def run(io, rank):
     if rank == 1:
         return [io.create("/a"), io.create("/b")]
     wait(io, ["/a", "/b"])
+    io.exists("/b") or raise_timeout("timeout")
     io.unlink("/b")

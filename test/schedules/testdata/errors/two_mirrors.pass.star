@@ -11,4 +11,4 @@ def run(io, rank):
         return touch(io, "/ready%d" % rank)
     a = wait(io, "/ready0")
     b = wait(io, "/ready1")
-    a or b or fail("timeout")
+    a or b or raise_timeout("timeout")

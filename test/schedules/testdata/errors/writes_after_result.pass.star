@@ -13,4 +13,4 @@ def run(io, rank):
         if io.exists("/a"):
             seen = True
             io.write(log, 0, "alive")
-    seen or fail("timeout")
+    seen or raise_timeout("timeout")
