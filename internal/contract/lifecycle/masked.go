@@ -18,6 +18,8 @@ const (
 	maskedBudgetDivisor = 64
 	// maximumMaskedRounds limits the explorations past failures. Each skips those that the earlier ones have found.
 	maximumMaskedRounds = 8
+	// With the default run budget, a round may take maskedWork, and maskedWorkPerNode for each node of the graph.
+	maskedWork, maskedWorkPerNode = 2 * explore.DefaultWorkBudget, 20_000
 )
 
 // maskedSearch looks for failures of the application's check that occur only in states where it stops at an earlier one.
@@ -124,7 +126,13 @@ func (m *maskedSearch) skipFailures(found report.Finding, earlierSources []strin
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
 	options := explore.Options{RunBudget: max(m.runBudget, explore.DefaultRunBudget) / maskedBudgetDivisor, SkipsLossSearch: true}
 	options.EndsPhaseAtLimit = true // Otherwise a loop over a rejected count reaches the step limit in every task.
+	budgetFactor := explore.Work(min(max(m.runBudget/explore.DefaultRunBudget, 1), 1<<20))
+	options.WorkLimit = budgetFactor * (maskedWork + maskedWorkPerNode*explore.Work(m.graph.GetNodeCount()))
 	classes, err := explore.FindClasses(m.table, m.program, options)
+	if errors.Is(err, explore.ErrWorkLimit) {
+		classes.Leaves = append(classes.Leaves, explore.Leaf{Limit: &task.LimitError{Reason: err.Error()}})
+		err = nil
+	}
 	if m.err, m.result.RunCount = err, m.result.RunCount+classes.RunCount; err != nil {
 		return nil, false
 	}
