@@ -75,6 +75,8 @@ type Options struct {
 	SkipFixTests bool `json:"skip_fix_tests,omitempty"`
 	// SkipCounting makes the class engine report findings and limits without counts. Only the test of a fix sets it.
 	SkipCounting bool `json:"-"`
+	// SkipBuiltinScenarios omits the scenarios that test only the storage system. Only the test of a fix sets it.
+	SkipBuiltinScenarios bool `json:"-"`
 }
 
 // Unit is a few seconds of work at most. The root unit of every job is the zero Unit. A unit's ID is

@@ -31,8 +31,8 @@ type fixSearch struct {
 	Untested map[string]report.Advice
 	// Trials starts with that of the unchanged script.
 	Trials []repair.Trial
-	// NeedsStorageExecutions is whether a finding occurs only in a further execution, and the contract graphs lack it. The
-	// trials then record those for the file system's layer too.
+	// NeedsStorageExecutions is whether a finding occurs only in a further execution or a scenario, and the contract graphs
+	// lack it. The trials then judge those for the file system's layer too.
 	NeedsStorageExecutions bool
 	// HasSlowRecording is the result of hasSlowRecording.
 	HasSlowRecording bool
@@ -89,7 +89,8 @@ func newFixSearch(findings report.Findings, original *trace.Trace) fixSearch {
 		isConfirmed := func(other report.Contribution) bool { return report.IsSameSite(other.FindingID, found.ID) }
 		if found.IsFixPending {
 			search.Untested[found.ID] = report.Advice{Fix: found.Fix}
-			search.NeedsStorageExecutions = search.NeedsStorageExecutions || found.Crash.Execution > 0 && !slices.ContainsFunc(confirmed, isConfirmed)
+			isIndirect := found.Crash.Execution > 0 || found.Crash.Restart != nil && found.Crash.Restart.Scenario != ""
+			search.NeedsStorageExecutions = search.NeedsStorageExecutions || isIndirect && !slices.ContainsFunc(confirmed, isConfirmed)
 		}
 	}
 	return search

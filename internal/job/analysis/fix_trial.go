@@ -43,7 +43,7 @@ func newTrialSubtree(request repair.Request) job.Subtree {
 	children := []job.Unit{trialRecordKind.NewUnit(request)}
 	if request.SelectsConcurrently {
 		arguments := selectionArguments{Insertions: request.Insertions, TestsOnlyApplication: request.TestsOnlyApplication}
-		children = append(children, trialUnit{}.wrapUnit(selectionKind.NewUnit(arguments)))
+		children = append(children, trialUnit{TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit(selectionKind.NewUnit(arguments)))
 	}
 	return job.Subtree{Children: children, Join: &join}
 }
@@ -52,10 +52,12 @@ type trialUnit struct {
 	// Trace is zero in a unit of selectionKind that starts with its trial, and in the descendants of that.
 	Trace   digest.Hash
 	Payload []byte
+	// TestsOnlyApplication is that of the trial's repair.Request.
+	TestsOnlyApplication bool
 }
 
 func (t trialUnit) wrapUnit(unit job.Unit) job.Unit {
-	return trialUnitKind.WrapUnit(unit, trialUnit{t.Trace, unit.Payload}, t.Trace)
+	return trialUnitKind.WrapUnit(unit, trialUnit{t.Trace, unit.Payload, t.TestsOnlyApplication}, t.Trace)
 }
 
 // startTrial rejects a trial with the Error of its result.
@@ -105,7 +107,7 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 		arguments := selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication}
 		result.Children = append([]job.Unit{selectionKind.NewUnit(arguments, hash)}, listExecutionUnits(hash, 1)...)
 	}
-	return result.WrapUnits(trialUnit{Trace: hash}.wrapUnit), nil
+	return result.WrapUnits(trialUnit{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit), nil
 }
 
 // compareEffects is repair.HaveSameEffects for the first execution at changedPath.
@@ -130,6 +132,7 @@ func executeTrialUnit(
 	}
 	// The default engine evaluates all states, which the explicit engine does only for a small trace.
 	spec.Trace, spec.Options.Engine, spec.Options.SkipCounting = cmp.Or(trial.Trace, spec.Trace), "", true
+	spec.Options.SkipBuiltinScenarios = trial.TestsOnlyApplication
 	result, err := dispatchUnit(ctx, spec, unit.Unwrap(trial.Payload, trial.Trace), environment)
 	return result.WrapUnits(trial.wrapUnit), err
 }

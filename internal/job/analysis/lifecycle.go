@@ -40,6 +40,7 @@ func (u *classUnit) searchLifecycle(explanation *explain.Explanation) (result pr
 // sendLifecycleRequest needs a started auditor.
 func (u *classUnit) sendLifecycleRequest(request protocol.LifecycleRequest) (protocol.LifecycleResult, error) {
 	request.IsOracleValid, request.IsRecordingBuild = u.spec.Options.SkipCounting, u.graph.Trace.Target == u.spec.Target.String()
+	request.HasOnlyScriptRestart = u.spec.Options.SkipBuiltinScenarios
 	if request.Part != nil || request.Progress.HasPassedScenarios || u.graph.Trace.Execution.Index > 0 {
 		return u.auditor.SearchLifecycle(request)
 	}
