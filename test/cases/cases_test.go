@@ -19,6 +19,8 @@ import (
 
 const (
 	caseTimeout = 10 * time.Minute
+	// outputTimeout bounds the wait for descendants that keep the output of a command open.
+	outputTimeout = 10 * time.Second
 	// The ranges lie below the kernel's ephemeral ports. There are more of them than cases that run at once.
 	firstPort, portsPerCase, portRangeCount = 12000, 32, 128
 )
@@ -42,6 +44,10 @@ func TestCases(t *testing.T) {
 	}
 	for _, scriptPath := range testutil.RequireValue(filepath.Glob("testdata/*/*/run.sh"))(t) {
 		t.Run(strings.TrimPrefix(filepath.Dir(scriptPath), "testdata/"), func(t *testing.T) { runCase(t, scriptPath, environment, freePortRanges) })
+	}
+	for _, path := range testutil.RequireValue(filepath.Glob("testdata/*/*.txt"))(t) {
+		name := strings.TrimSuffix(strings.TrimPrefix(path, "testdata/"), ".txt")
+		t.Run(name, func(t *testing.T) { runVerdictCase(t, path, filepath.Join(programDirectory, "crashcut")) })
 	}
 }
 
@@ -82,7 +88,7 @@ func runScript(t *testing.T, scriptPath string, environment []string) (violation
 	ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, testutil.RequireValue(filepath.Abs(scriptPath))(t))
-	command.Env, command.WaitDelay = environment, 10*time.Second
+	command.Env, command.WaitDelay = environment, outputTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	output, err := command.CombinedOutput()

@@ -1,5 +1,0 @@
-def run(io, rank):
-    io.create("/a")
-    io.create("/b")
-def check(io):
-    if io.exists("/b") and not io.exists("/a"): return False
