@@ -279,10 +279,21 @@ func (r *Runner) stopServer() {
 
 // ListCoverage returns an entry for the files of the machine that the checker has used, or none. r may be nil.
 func (r *Runner) ListCoverage() report.Coverage {
-	if r == nil || len(r.localFiles) == 0 {
+	if r == nil {
 		return nil
 	}
-	return report.Coverage{{Kind: report.CheckerFiles, Text: "local files that the checker has used", Items: r.localFiles}}
+	return DescribeLocalFiles(r.localFiles)
+}
+
+// GetLocalFiles returns the observer.Run.LocalFiles of all runs so far.
+func (r *Runner) GetLocalFiles() []string { return slices.Clip(r.localFiles) }
+
+// DescribeLocalFiles returns the coverage entry for a result of GetLocalFiles, or none if that is empty.
+func DescribeLocalFiles(localFiles []string) report.Coverage {
+	if len(localFiles) == 0 {
+		return nil
+	}
+	return report.Coverage{{Kind: report.CheckerFiles, Text: "local files that the checker has used", Items: localFiles}}
 }
 
 // Close ends the runner and returns the processor time of its checkers. It leaves the last image.

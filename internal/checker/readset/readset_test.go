@@ -63,18 +63,20 @@ func formatDigestChecker(command string) string {
 	return "#!/bin/sh\ncd \"$1/server0\"\nsum=$({ " + command + "\n} 2>/dev/null | cksum)\nexit $((${sum% *} % 113))\n"
 }
 
-// compareWithEveryImage requires each state to be in a class, and all its classes to have the verdict of an unobserved run.
+// compareWithEveryImage requires each state to be in a class, and all its classes and its shared result to have the verdict of an unobserved run.
 func compareWithEveryImage(t *testing.T, g *persistence.Graph, search *Search) (verdictCount int) {
 	plain := testutil.RequireValue(checker.Start(t.Context(), newEnvironment(t), g.Trace.Checker, filepath.Join(t.TempDir(), "image")))(t)
 	defer plain.Close()
+	sharing := newSharingRunners(t, g, 2)
 	builder, damages, isSeen := image.NewBuilder(g), map[digest.Hash]string{}, map[string]bool{}
 	for state := range g.EnumerateStates() {
 		expected, isKnown := damages[builder.Hash(state)]
 		if !isKnown {
-			if failure := testutil.RequireValue(plain.Run(builder.Build(state), nil))(t); failure != nil {
-				expected = failure.Damage
-			}
+			expected = getDamage(testutil.RequireValue(plain.Run(builder.Build(state), nil))(t))
 			damages[builder.Hash(state)], isSeen[expected] = expected, true
+			if failure := testutil.RequireValue(sharing[len(damages)%2].CheckImage(t.Context(), state, builder.Build(state)))(t); getDamage(failure) != expected {
+				t.Fatalf("the state %v has the verdict %q, but the shared result %+v", slices.Collect(state.GetNodes()), expected, failure)
+			}
 		}
 		if !search.isKnown(state) {
 			t.Fatalf("no class has the state %v", slices.Collect(state.GetNodes()))

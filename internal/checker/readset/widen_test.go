@@ -25,7 +25,7 @@ func TestWidenedReadsKeepTheClassesOfExactOnes(t *testing.T) {
 	} {
 		g := buildGraph(t, trace.DefaultModel, formatDigestChecker(command+" >$TMPDIR/copy; cat $TMPDIR/copy"), setup, events)
 		runner := NewRunner(g, image.NewBuilder(g), job.Spec{}, newEnvironment(t))
-		_, err := runner.CheckImage(t.Context(), g.NewSet(), image.NewBuilder(g).Build(g.NewSet()))
+		_, err := runner.AuditImage(t.Context(), g.NewSet(), image.NewBuilder(g).Build(g.NewSet()))
 		if runner.Close(); err != nil || !runner.checker.HasWidenedReads {
 			t.Fatalf("%s: the reads were not widened (%v)", command, err)
 		}
@@ -43,7 +43,7 @@ func TestAuditKeepsItsVerdictsOnceReadsAreWidened(t *testing.T) {
 	runner, pair := NewRunner(g, image.NewBuilder(g), job.Spec{}, newEnvironment(t)), g.NewSet()
 	defer runner.Close()
 	for _, isTruncated := range []bool{false, true} {
-		failure, err := runner.CheckImage(t.Context(), pair, image.NewBuilder(g).Build(pair))
+		failure, err := runner.AuditImage(t.Context(), pair, image.NewBuilder(g).Build(pair))
 		if err != nil || (failure != nil) != isTruncated || !runner.checker.HasWidenedReads {
 			t.Fatalf("isTruncated is %t: the failure is %v, the error %v and HasWidenedReads %t",
 				isTruncated, failure, err, runner.checker.HasWidenedReads)

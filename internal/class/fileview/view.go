@@ -2,13 +2,11 @@ package fileview
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"path"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
@@ -27,8 +25,6 @@ type View struct {
 	image  *image.Image
 	files  []image.File
 	byPath map[string]*Node
-	// key identifies the values of all reachable locations.
-	key []byte
 }
 
 // NewView validates a description, which comes from a target.
@@ -63,7 +59,7 @@ func (v *View) setPair(pair persistence.Set) {
 		return
 	}
 	v.selectPair(pair)
-	v.image, v.files, v.byPath, v.key = nil, nil, map[string]*Node{}, v.key[:0]
+	v.image, v.files, v.byPath = nil, nil, map[string]*Node{}
 	if v.isTrue(v.roots[0]) && v.addFiles(v.nodes[0], "/", map[*Node]bool{}) {
 		v.image, _ = image.NewFromFiles(v.files, v.sectorSize) // Such files break the file system's own contract.
 	}
@@ -78,15 +74,6 @@ func (v *View) findCase(cases []Case) *Case {
 	return &cases[index]
 }
 
-// readCase is findCase for a location whose value is part of the image.
-func (v *View) readCase(cases []Case) *Case {
-	current := v.findCase(cases)
-	if current != nil {
-		v.key = binary.AppendUvarint(v.key, uint64(current.Root))
-	}
-	return current
-}
-
 // addFiles adds node and all below it, and reports whether they can be read.
 func (v *View) addFiles(node *Node, nodePath string, isVisited map[*Node]bool) bool {
 	if v.byPath[nodePath] = node; !node.IsDirectory {
@@ -99,7 +86,7 @@ func (v *View) addFiles(node *Node, nodePath string, isVisited map[*Node]bool) b
 		v.files = append(v.files, image.File{Path: nodePath, IsDirectory: true})
 	}
 	for _, name := range slices.Sorted(maps.Keys(node.Entries)) {
-		child := v.readCase(node.Entries[name])
+		child := v.findCase(node.Entries[name])
 		if child == nil || child.Number > 0 && !v.addFiles(v.nodes[child.Number], path.Join(nodePath, name), isVisited) {
 			return false
 		}
@@ -108,13 +95,13 @@ func (v *View) addFiles(node *Node, nodePath string, isVisited map[*Node]bool) b
 }
 
 func (v *View) addContent(node *Node, nodePath string) bool {
-	size := v.readCase(node.Size)
+	size := v.findCase(node.Size)
 	if size == nil {
 		return false
 	}
 	file := image.File{Path: nodePath, Size: size.Number}
 	for _, cases := range node.Sectors[:(file.Size+v.sectorSize-1)/v.sectorSize] {
-		sector := v.readCase(cases)
+		sector := v.findCase(cases)
 		if sector == nil {
 			return false
 		}
@@ -128,14 +115,6 @@ func (v *View) addContent(node *Node, nodePath string) bool {
 func (v *View) Build(pair persistence.Set) *image.Image {
 	v.setPair(pair)
 	return v.image
-}
-
-// Hash is equal for two pairs only if the results of Build are.
-func (v *View) Hash(pair persistence.Set) digest.Hash {
-	if v.Build(pair) == nil {
-		return digest.Hash{}
-	}
-	return digest.HashBytes(v.key)
 }
 
 // FindDependencies returns the nodes that decide the results of accesses, or else that there are no files.

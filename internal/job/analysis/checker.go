@@ -85,6 +85,8 @@ type checkerUnit struct {
 	deadline time.Time
 	// hasProgressed is whether the unit has added a run or a replay to the state.
 	hasProgressed bool
+	// isAuditingObserver makes replays run the checker, although a run with equal observations is known.
+	isAuditingObserver bool
 }
 
 var errUnitDeadline = errors.New("the unit has reached its deadline")
@@ -298,11 +300,7 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 		shards[index].Samples = nil // They lack the checker's verdict.
 	}
 	c.installReplays()
-	samples, err := c.replaySamples(pairs[1:])
-	if err == nil { // One sample runs the checker as a user does, without the observer.
-		samples = slices.Insert(samples, 0, sample{Pair: pairs[0]})
-		samples[0].Verdict, err = c.replayOnDisk(protocol.ReplayRequest{Set: pairs[0]})
-	}
+	samples, err := c.replayCheckerSamples(pairs)
 	var result job.Result
 	if err == nil {
 		result, err = c.joinShards(append(shards, shardResult{Exploration: classes.Export(table), Samples: samples}), c.Precount)
@@ -317,6 +315,22 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 	coverage, err := c.runner.DescribeWidestRead(c.ctx, &c.Search)
 	c.summary.AddCoverage(coverage...)
 	return result, err
+}
+
+// replayCheckerSamples replays each of pairs. Only those of the first execution test the observer, which is the same in all others.
+func (c *checkerUnit) replayCheckerSamples(pairs []persistence.Set) ([]sample, error) {
+	if c.spec.Execution > 0 {
+		return c.replaySamples(pairs)
+	}
+	c.isAuditingObserver = true
+	defer func() { c.isAuditingObserver = false }()
+	samples, err := c.replaySamples(pairs[1:])
+	if err != nil {
+		return nil, err
+	}
+	// One sample runs the checker as a user does, without a fork.
+	verdict, err := c.replayOnDisk(protocol.ReplayRequest{Set: pairs[0]})
+	return slices.Insert(samples, 0, sample{pairs[0], verdict}), err
 }
 
 // installReplays makes the explanation and the audit run the checker. If the target passes every crash, shrinking needs no recovery.
@@ -380,7 +394,11 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 		}
 		return result, err
 	}
-	failure, err := c.runner.CheckImage(c.ctx, request.Set, files)
+	checkImage := c.runner.CheckImage
+	if c.isAuditingObserver {
+		checkImage = c.runner.AuditImage
+	}
+	failure, err := checkImage(c.ctx, request.Set, files)
 	if failure != nil {
 		result.Failures = append(result.Failures, *failure)
 	}

@@ -124,7 +124,13 @@ func (m *Machine) ExploreSources(ctx context.Context, observer Observer, prepare
 		runner.Processes.StopIdleProcesses()
 	}
 	go limiter.monitorMemory(prefetchContext)
-	execute := limiter.wrapExecutor(runner.Execute)
+	execute := limiter.wrapExecutor(func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
+		jobRunner := runner
+		if !spec.IsHermetic() { // As on a worker, such a job shares no entry with another.
+			jobRunner.Table = sharedtable.NewSalted(table, spec.Trace)
+		}
+		return jobRunner.Execute(ctx, spec, unit)
+	})
 	if m.cache != nil {
 		execute = m.cache.Wrap(execute)
 	}

@@ -1,0 +1,92 @@
+//go:build amd64
+
+package readset
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"lakemoor.example/crashcut/internal/cluster/sharedtable"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/test/testutil"
+)
+
+// newSharingRunners returns runners that have one table.
+func newSharingRunners(t *testing.T, g *persistence.Graph, count int) (runners []*Runner) {
+	table := sharedtable.NewMemory(16 << 20)
+	for range count {
+		environment := testutil.RequireValue(execution.Runner{ScratchRoot: t.TempDir(), Table: table}.NewEnvironment())(t)
+		runner := NewRunner(g, image.NewBuilder(g), job.Spec{}, environment)
+		t.Cleanup(func() {
+			runner.Close()
+			environment.Close()
+		})
+		runners = append(runners, runner)
+	}
+	return runners
+}
+
+func getDamage(failure *task.Failure) string {
+	if failure == nil {
+		return ""
+	}
+	return failure.Damage
+}
+
+func sumReplayCounts(runners []*Runner) (replayCount int64) {
+	for _, runner := range runners {
+		replayCount += runner.ReplayCount
+	}
+	return replayCount
+}
+
+// buildPointerGraph has 16 images for each of the two values of the file that the checker reads.
+func buildPointerGraph(t *testing.T) *persistence.Graph {
+	events := []trace.Event{{Op: trace.Create, Path: "/pointer"}}
+	for index := range 4 {
+		events = append(events, trace.Event{Op: trace.Create, Path: fmt.Sprint("/unread", index)})
+	}
+	return buildGraph(t, "unordered", "#!/bin/sh\nexec <\"$1/server0/pointer\"\n", nil, events)
+}
+
+func TestCheckerRunsOncePerDistinctObservation(t *testing.T) {
+	g := buildPointerGraph(t)
+	runners := newSharingRunners(t, g, 3)
+	imageCount := 0
+	for state := range g.EnumerateStates() {
+		runner := runners[imageCount%len(runners)]
+		testutil.RequireValue(runner.CheckImage(t.Context(), state, runner.source.Build(state)))(t)
+		imageCount++
+	}
+	if replayCount := sumReplayCounts(runners); replayCount != 2 || imageCount < 32 {
+		t.Errorf("%d runs for %d images, expected 2 for at least 32", replayCount, imageCount)
+	}
+	testutil.RequireValue(runners[0].AuditImage(t.Context(), g.NewSet(), runners[0].source.Build(g.NewSet())))(t)
+	if replayCount := sumReplayCounts(runners); replayCount != 3 {
+		t.Errorf("%d runs after an audit, expected 3", replayCount)
+	}
+}
+
+func TestConcurrentMissesRunOnce(t *testing.T) {
+	g := buildPointerGraph(t)
+	runners := newSharingRunners(t, g, 4)
+	var group sync.WaitGroup
+	for _, runner := range runners {
+		runner.waitTime = -maxClaimWait * 100 // The load of the machine must not end the wait.
+		group.Go(func() {
+			if failure, err := runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())); err != nil || failure == nil {
+				t.Errorf("the failure is %v and the error %v, expected only a failure", failure, err)
+			}
+		})
+	}
+	group.Wait()
+	if replayCount := sumReplayCounts(runners); replayCount != 1 {
+		t.Errorf("%d runs, expected 1", replayCount)
+	}
+}
