@@ -1,6 +1,11 @@
 package script
 
-import "go.starlark.net/starlark"
+import (
+	"errors"
+	"strings"
+
+	"go.starlark.net/starlark"
+)
 
 // TimeoutName is the name of RaiseTimeout, both as a predeclared function and as a method of io.
 const TimeoutName = "raise_timeout"
@@ -9,5 +14,6 @@ const TimeoutName = "raise_timeout"
 var RaiseTimeout = starlark.NewBuiltin(TimeoutName, func(
 	thread *starlark.Thread, _ *starlark.Builtin, positional starlark.Tuple, keywords []starlark.Tuple,
 ) (starlark.Value, error) {
-	return starlark.Universe[failName].(*starlark.Builtin).CallInternal(thread, positional, keywords)
+	_, err := starlark.Universe[failName].(*starlark.Builtin).CallInternal(thread, positional, keywords)
+	return nil, errors.New(TimeoutName + strings.TrimPrefix(err.Error(), failName))
 })
