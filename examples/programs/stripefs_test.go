@@ -77,3 +77,39 @@ func TestScriptPathWithoutDirectoryNameIsAnError(t *testing.T) {
 	const checker = "def check(io):\n    if io.exists('/temporary'):\n        fail('exists')\n"
 	runCommand(t, 5, "crashcut", "check", traceScript(t, "--server", "check.star", checker, "write 0"))
 }
+
+const unsyncedRenameScript = "write 0 ,fsync; write 1 ,fsync; mv temporary data; echo saved"
+
+func TestCheckerOfAStoredTraceIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, diskFlag := range []string{"--server", "--stripefs"} {
+		t.Run(diskFlag, func(t *testing.T) {
+			t.Parallel()
+			tracePath := traceScript(t, diskFlag, "check.sh", "#!/bin/sh\n", unsyncedRenameScript)
+			checkInput(t, nil, tracePath)
+			for name, checker := range map[string]string{"check.sh": programChecker, "check.star": scriptChecker} {
+				checkerPath := filepath.Join(t.TempDir(), name)
+				if err := os.WriteFile(checkerPath, []byte(checker), 0o700); err != nil {
+					t.Fatal(err)
+				}
+				checkInput(t, []string{"durability rename mark"}, "--checker", checkerPath, tracePath)
+			}
+		})
+	}
+}
+
+func TestVerifyTakesTheWitnessOfATracedProgram(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	tracePath := traceScript(t, "--stripefs", "check.star", scriptChecker, unsyncedRenameScript)
+	runCommand(t, 1, "crashcut", "check", "--witness-directory", directory, tracePath)
+	witnessPath := testutil.RequireValue(filepath.Glob(directory + "/*.witness"))(t)[0]
+	if output := string(runCommand(t, 1, "crashcut", "verify", witnessPath)); !strings.Contains(output, "is present") {
+		t.Errorf("verify prints %q, expected that the finding is present", output)
+	}
+	fixedPath := traceScript(t, "--stripefs", "check.star", scriptChecker, strings.Replace(unsyncedRenameScript, "echo", "sync .; echo", 1))
+	runCommand(t, 0, "crashcut", "verify", "--allow-absent", "--workload", fixedPath, witnessPath)
+	if count := strings.TrimSpace(string(runCommand(t, 0, "crashcut", "count", fixedPath))); count != checkInput(t, nil, fixedPath).States.Total.String() {
+		t.Errorf("count prints %s, expected the total of check", count)
+	}
+}

@@ -67,5 +67,6 @@ func newPreparer(command *cobra.Command, inputs inputFlags, options optionFlags,
 	return input.Preparer{
 		Targets: newTargetFinder(command, inputs.targetPath, directory, output),
 		Disks:   inputs.disks, Options: options.Options, Directory: directory,
+		ReplaceChecker: newCheckerReplacer(inputs.checkerPath, directory),
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -22,6 +25,7 @@ const defaultImageStateLimit = 10_000_000
 func newCountCommand() *cobra.Command {
 	var countsImages bool
 	var stateLimit int
+	var targetPath string
 	command := &cobra.Command{
 		Use:               "count FILE",
 		Short:             "Print the number of crash states of a .trace or .jsonl file",
@@ -32,6 +36,11 @@ func newCountCommand() *cobra.Command {
 			if (input.Source{Path: path}).IsWorkload() {
 				return fmt.Errorf("%s: a workload has no states until it is recorded; run 'crashcut record' first", path)
 			}
+			path, removeRecording, err := recordHistoryTrace(command, path, targetPath)
+			if err != nil {
+				return input.NameFile(arguments[0], err)
+			}
+			defer removeRecording()
 			count, err := runUntilInterrupt(command.Context(), func() (*big.Int, error) {
 				if countsImages {
 					hashes := map[digest.Hash]struct{}{}
@@ -44,15 +53,43 @@ func newCountCommand() *cobra.Command {
 				})
 			})
 			if err != nil {
-				return input.NameFile(path, err)
+				return input.NameFile(arguments[0], err)
 			}
 			_, err = fmt.Fprintln(command.OutOrStdout(), count)
 			return err
 		},
 	}
+	addTargetFlag(command, &targetPath)
 	command.Flags().BoolVar(&countsImages, "images", false, "count distinct images instead, by enumerating the states")
 	command.Flags().IntVar(&stateLimit, "state-budget", defaultImageStateLimit, "refuse --images for a trace of more than `N` states")
 	return command
+}
+
+// recordHistoryTrace returns the path of a temporary recording if path is a history trace, and otherwise path itself.
+func recordHistoryTrace(command *cobra.Command, path, targetPath string) (recordedPath string, removeRecording func(), err error) {
+	header, err := trace.ReadHeader(path)
+	if err != nil || !header.IsHistory {
+		return path, func() {}, err
+	}
+	target, err := (&input.Finder{Path: targetPath, Messages: command.ErrOrStderr()}).GetLocalTarget()
+	if err != nil {
+		return "", nil, err
+	}
+	client, err := protocol.StartTarget(command.Context(), target, target.Path)
+	if err != nil {
+		return "", nil, err
+	}
+	defer client.Close()
+	directory, err := os.MkdirTemp("", "crashcut-count-")
+	if err != nil {
+		return "", nil, err
+	}
+	removeRecording = func() { _ = os.RemoveAll(directory) } // The count does not depend on it.
+	recordedPath = filepath.Join(directory, "recorded"+input.TraceExtension)
+	if err = client.RecordHistories(protocol.HistoryRequest{TracePath: path, OutputPath: recordedPath}); err != nil {
+		removeRecording()
+	}
+	return recordedPath, removeRecording, err
 }
 
 // runUntilInterrupt abandons compute when ctx ends. The process is then about to exit.

@@ -68,6 +68,7 @@ func requireArguments(minimum, maximum int) cobra.PositionalArgs {
 type inputFlags struct {
 	suiteName   string
 	targetPath  string
+	checkerPath string
 	disks       recording.Disks
 	seed        uint64
 	seedCount   int
@@ -77,6 +78,7 @@ type inputFlags struct {
 func (f *inputFlags) addFlags(command *cobra.Command) {
 	flags, models := command.Flags(), persistence.GetModelNames()
 	addTargetFlag(command, &f.targetPath)
+	addCheckerFlag(command, &f.checkerPath)
 	addChoiceFlag(command, &f.disks.Model, "model", models, "persistence `MODEL` of all servers: %s (default "+trace.DefaultModel+")")
 	addChoiceFlag(command, &f.disks.MetadataModel, "metadata-model", models, "`MODEL` of the metadata servers (default: --model)%.0s")
 	addChoiceFlag(command, &f.disks.StorageModel, "storage-model", models, "`MODEL` of the storage servers (default: --model)%.0s")

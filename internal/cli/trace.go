@@ -17,7 +17,6 @@ import (
 	"lakemoor.example/crashcut/internal/input"
 	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/tracer"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -49,32 +48,57 @@ func validateTracePath(outputPath string) error {
 	return nil
 }
 
-// readChecker validates the flags, and returns the content of the checker, with the files of a script or the surroundings of a program.
-func (f *checkerFlags) readChecker(ctx context.Context) ([]byte, trace.Workload, error) {
-	if err := validateTracePath(f.outputPath); err != nil {
-		return nil, trace.Workload{}, err
-	}
-	if filepath.Ext(f.checkerPath) != ".star" {
-		program, err := checker.ReadProgram(f.checkerPath)
+// storedChecker is the content of a checker, with the files of a script or the surroundings of a program.
+type storedChecker struct {
+	program []byte
+	source  trace.Workload
+}
+
+func readChecker(ctx context.Context, checkerPath string) (storedChecker, error) {
+	if filepath.Ext(checkerPath) != ".star" {
+		program, err := checker.ReadProgram(checkerPath)
 		if err != nil {
-			return nil, trace.Workload{}, err
+			return storedChecker{}, err
 		}
-		surroundings, err := checker.DescribeSurroundings(f.checkerPath, program)
-		return program, trace.Workload{Files: map[string][]byte{checker.SurroundingsFile: surroundings}}, err
+		surroundings, err := checker.DescribeSurroundings(checkerPath, program)
+		return storedChecker{program, trace.Workload{Files: map[string][]byte{checker.SurroundingsFile: surroundings}}}, err
 	}
-	loaded, err := script.Read(ctx, f.checkerPath)
+	loaded, err := script.Read(ctx, checkerPath)
 	if err != nil {
-		return nil, trace.Workload{}, err
+		return storedChecker{}, err
 	}
 	if loaded.GetFunction(script.CheckName) == nil {
-		return nil, trace.Workload{}, fmt.Errorf("%s: check is not defined, expected def check(io)", f.checkerPath)
+		return storedChecker{}, fmt.Errorf("%s: check is not defined, expected def check(io)", checkerPath)
 	}
 	for _, name := range []string{"setup", "run", "restart"} {
 		if loaded.GetFunction(name) != nil {
-			return nil, trace.Workload{}, fmt.Errorf("%s: %s would never be called, because a checker has only check", f.checkerPath, name)
+			return storedChecker{}, fmt.Errorf("%s: %s would never be called, because a checker has only check", checkerPath, name)
 		}
 	}
-	return loaded.Source.Files[loaded.Source.Main], loaded.Source, nil
+	return storedChecker{loaded.Source.Files[loaded.Source.Main], loaded.Source}, nil
+}
+
+// attachTo makes c the checker of executions, which no target has recorded.
+func (c storedChecker) attachTo(ctx context.Context, executions []*trace.Trace) error {
+	baseline := executions[0]
+	if baseline.IsHistory {
+		history, err := trace.ExtractHistory(baseline)
+		if err != nil {
+			return err
+		}
+		baseline = trace.BuildSingleDiskTrace(history, baseline.Servers[0])
+		if c.source.Main != "" {
+			c.program = nil // The target runs the script itself.
+		}
+	}
+	if err := addCheckerVariables(ctx, c.program, c.source, baseline); err != nil {
+		return err
+	}
+	for _, t := range executions {
+		t.Checker = c.program
+		t.Workload = c.source
+	}
+	return nil
 }
 
 // addCheckerVariables completes the surroundings in source, a result of readChecker, unless that is a script.
@@ -93,7 +117,10 @@ func addCheckerVariables(ctx context.Context, program []byte, source trace.Workl
 
 // writeTrace stores the trace that produce returns, with the checker. It validates the flags first.
 func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*trace.Trace, error)) error {
-	program, source, err := f.readChecker(command.Context())
+	if err := validateTracePath(f.outputPath); err != nil {
+		return err
+	}
+	added, err := readChecker(command.Context(), f.checkerPath)
 	if err != nil {
 		return err
 	}
@@ -101,11 +128,8 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	if err != nil {
 		return err
 	}
-	if err := addCheckerVariables(command.Context(), program, source, executions[0]); err != nil {
+	if err := added.attachTo(command.Context(), executions); err != nil {
 		return err
-	}
-	for _, t := range executions {
-		t.Checker, t.Workload, t.Target = program, source, ""
 	}
 	executions[0].Execution.Coverage = append(executions[0].Execution.Coverage, tracerEngineEntry)
 	if err := trace.WriteFile(f.outputPath, executions...); err != nil {
@@ -115,53 +139,39 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	return nil
 }
 
-// writeTargetTrace traces a program, and has the target at targetPath repeat its calls and store the trace.
-func (f *checkerFlags) writeTargetTrace(command *cobra.Command, options tracer.Options, targetPath string) (err error) {
-	ctx, request := command.Context(), protocol.HistoryRequest{Disk: options.Servers[0].Server, OutputPath: f.outputPath}
-	if request.Checker, request.Script, err = f.readChecker(ctx); err != nil {
-		return err
+// traceHistories returns the history traces of a program. Their default build is that at targetPath, unless that is empty.
+func traceHistories(command *cobra.Command, options tracer.Options, targetPath string) ([]*trace.Trace, error) {
+	defaultTarget := ""
+	if targetPath != "" {
+		target, err := (&input.Finder{Path: targetPath, Messages: command.ErrOrStderr()}).GetLocalTarget()
+		if err != nil {
+			return nil, err
+		}
+		defaultTarget = target.Hash.String()
 	}
-	if request.Script.Main != "" {
-		request.Checker = nil
+	histories, err := tracer.RecordHistories(command.Context(), options)
+	executions := buildHistoryTraces(histories, options.Servers[0].Server)
+	for _, t := range executions {
+		t.Target = defaultTarget
 	}
-	target, err := (&input.Finder{Path: targetPath, Messages: command.ErrOrStderr()}).GetLocalTarget()
-	if err != nil {
-		return err
-	}
-	var baseline *trace.Trace
-	if request.Histories, baseline, err = tracer.RecordHistory(ctx, options); err != nil {
-		return err
-	}
-	if err := addCheckerVariables(ctx, request.Checker, request.Script, baseline); err != nil {
-		return err
-	}
-	request.Histories[0].Coverage = append(request.Histories[0].Coverage, tracerEngineEntry)
-	client, err := protocol.StartTarget(ctx, target, target.Path)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	if err := client.RecordHistory(request); err != nil {
-		return fmt.Errorf("repeat the program's calls on %s: %w", target.Path, err)
-	}
-	t, err := trace.ReadFileWithoutData(f.outputPath)
-	if err == nil {
-		f.printSummary(command, t)
-	}
-	return err
+	return executions, err
 }
 
 func (f *checkerFlags) printSummary(command *cobra.Command, t *trace.Trace) {
-	diskCallCount := 0
+	callCount := 0
 	for _, event := range t.Events {
-		if event.Op.IsDiskCall() {
-			diskCallCount++
+		if event.Op.IsDiskCall() || event.Op == trace.CallBegin && t.Calls[event.Call].Name != "mark" {
+			callCount++
 		}
 	}
-	if diskCallCount == 0 {
+	if callCount == 0 {
 		fmt.Fprintln(command.ErrOrStderr(), "crashcut: warning: nothing changed a server's directory, so the only state is the initial one")
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "wrote %s with %d disk calls; next: crashcut check %s\n", f.outputPath, diskCallCount, f.outputPath)
+	noun := "disk calls"
+	if t.IsHistory {
+		noun = "calls"
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "wrote %s with %d %s; next: crashcut check %s\n", f.outputPath, callCount, noun, f.outputPath)
 }
 
 func newTraceCommand() *cobra.Command {
@@ -174,8 +184,8 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace (--server NAME=DIR... | --stripefs NAME=DIR) --checker FILE --output FILE -- COMMAND...",
 		Short: "Trace an unmodified program",
 		Long: "Run COMMAND, and write a trace of what it and its children do to each DIR, which\n" +
-			"stands for one server's disk. With --stripefs, their calls are repeated on the 12 servers of\n" +
-			"stripefs, one rank per process, and the checker finds the recovered files in NAME.\n\n" +
+			"stands for one server's disk. With --stripefs, each job repeats their calls on the 12 servers of\n" +
+			"its build of stripefs, one rank per process, and the checker finds the recovered files in NAME.\n\n" +
 			"A concurrent COMMAND then runs again in a sandbox, on private copies and with calls held back,\n" +
 			"to test which of its threads and processes wait for each other.\n\n" + checkerHelp,
 		Example: "  crashcut trace --server disk=data --checker check.sh --output edit.trace -- sed -i s/old/new/ data/file",
@@ -197,10 +207,10 @@ func newTraceCommand() *cobra.Command {
 			heap.LimitGarbage(heap.RecorderGarbageSize)
 			options.Command = arguments
 			options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-			if len(stripefsArguments) > 0 {
-				return flags.writeTargetTrace(command, options, targetPath)
-			}
 			return flags.writeTrace(command, func() ([]*trace.Trace, error) {
+				if len(stripefsArguments) > 0 {
+					return traceHistories(command, options, targetPath)
+				}
 				return tracer.Record(command.Context(), options)
 			})
 		},
@@ -209,7 +219,7 @@ func newTraceCommand() *cobra.Command {
 	command.Flags().SetInterspersed(false)
 	command.Flags().StringArrayVar(&serverArguments, "server", nil, "trace the directory of a server, as `NAME=DIR` (repeatable)")
 	command.Flags().StringArrayVar(&stripefsArguments, "stripefs", nil, "trace a directory as if it were on stripefs, as `NAME=DIR`")
-	command.Flags().StringVar(&targetPath, "target", "", "the stripefs build `FILE` for --stripefs (default: beside crashcut, or on PATH)")
+	command.Flags().StringVar(&targetPath, "target", "", "make the stripefs build `FILE` the default of the trace's jobs (default: that of each job)")
 	command.MarkFlagsOneRequired("server", "stripefs")
 	command.MarkFlagsMutuallyExclusive("server", "stripefs")
 	command.MarkFlagsMutuallyExclusive("server", "target")

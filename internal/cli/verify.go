@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -12,8 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"lakemoor.example/crashcut/internal/input"
+	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job/analysis"
 	"lakemoor.example/crashcut/internal/job/local"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/render"
 	"lakemoor.example/crashcut/internal/result/report"
@@ -48,7 +51,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	addConfigFlag(command)
 	addTargetFlag(command, &flags.targetPath)
-	command.Flags().StringVar(&flags.workloadPath, "workload", "", "record the corrected script `FILE` instead of the witness's own")
+	command.Flags().StringVar(&flags.workloadPath, "workload", "", "judge the corrected script or trace `FILE` instead of the witness's own")
 	command.Flags().BoolVar(&flags.allowsAbsent, "allow-absent", false, "exit with 0 for the result absent, if the check and the settings are unchanged")
 	flags.budgets.addBudgetFlags(command)
 	flags.confinement.addFlags(command)
@@ -77,14 +80,11 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	if err != nil {
 		return input.NameFile(path, err)
 	}
-	source, disks, err := input.ExtractWorkload(recorded, filepath.Join(host.GetScratchDirectory(), "workload"))
+	source, disks, err := selectVerifiedSource(recorded, tracePath, flags.workloadPath)
 	if err != nil {
 		return input.NameFile(path, err)
 	}
-	source.Name, source.Path = stored.Name, cmp.Or(flags.workloadPath, source.Path)
-	if !source.IsWorkload() {
-		return fmt.Errorf("%s: expected a %s file", source.Path, input.WorkloadExtension)
-	}
+	source.Name = stored.Name
 	options := optionFlags{stored.Spec.Options}
 	options.RunBudget = cmp.Or(flags.budgets.RunBudget, options.RunBudget)
 	options.TallyBudget = cmp.Or(flags.budgets.TallyBudget, options.TallyBudget)
@@ -93,7 +93,7 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 	output.startSources([]input.Source{source}, true)
 	preparer := newPreparer(command, inputFlags{targetPath: flags.targetPath, disks: disks}, options, host.GetScratchDirectory(), output)
 	// A corrected script is tested on the witness's own build, and so is the original one if there is no other.
-	if _, localErr := input.FindTarget(""); flags.targetPath == "" && (flags.workloadPath != "" || localErr != nil) {
+	if _, localErr := input.FindTarget(""); flags.targetPath == "" && !stored.Spec.Target.IsZero() && (flags.workloadPath != "" || localErr != nil) {
 		if original, err := preparer.Targets.GetExactTarget(command.Context(), stored.Spec.Target); err == nil {
 			preparer.Recorder = original
 		} else if localErr != nil {
@@ -114,6 +114,31 @@ func verifyWitness(command *cobra.Command, path string, flags verifyFlags) error
 		return withExitStatus(combineStatuses(status, getExitStatus(result)), nil)
 	}
 	return result
+}
+
+// selectVerifiedSource returns the input that verify judges for recorded, the trace of a witness, which is at tracePath. It writes its
+// files beside that path.
+func selectVerifiedSource(recorded *trace.Trace, tracePath, workloadPath string) (input.Source, recording.Disks, error) {
+	replacement := input.Source{Path: workloadPath}
+	switch isScript := sourcetext.IsRecordingOfRun(recorded); {
+	case isScript && workloadPath != "" && !replacement.IsWorkload():
+		return replacement, recording.Disks{}, fmt.Errorf("--workload is %s; expected a %s file", workloadPath, input.WorkloadExtension)
+	case isScript:
+		source, disks, err := input.ExtractWorkload(recorded, filepath.Join(filepath.Dir(tracePath), "workload"))
+		source.Path = cmp.Or(workloadPath, source.Path)
+		return source, disks, err
+	case replacement.IsTrace():
+		return replacement, recording.Disks{}, nil
+	case workloadPath != "" || !trace.HasHistory(recorded):
+		return replacement, recording.Disks{}, errors.New("the trace was not recorded from a workload script; " +
+			"trace or record the program again, and pass --workload FILE" + input.TraceExtension)
+	}
+	replacement.Path = filepath.Join(filepath.Dir(tracePath), "history"+input.TraceExtension)
+	executions, err := readProgramExecutions(tracePath)
+	if err == nil {
+		err = trace.WriteFile(replacement.Path, executions...)
+	}
+	return replacement, recording.Disks{}, err
 }
 
 // selectUnmarkedLabels returns an entry with those of labels that recorded does not mark. A witness stores no coverage.

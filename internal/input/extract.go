@@ -1,11 +1,9 @@
 package input
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -17,10 +15,6 @@ const metadataServerPrefix = "metadata"
 // what records them again with the same schedule and disks.
 func ExtractWorkload(recorded *trace.Trace, directory string) (Source, recording.Disks, error) {
 	workload := recorded.Workload
-	if !sourcetext.IsRecordingOfRun(recorded) {
-		return Source{}, recording.Disks{},
-			errors.New("the trace was not recorded from a workload script; record the program again and run 'crashcut check'")
-	}
 	if err := recording.WriteFiles(directory, workload.Files); err != nil {
 		return Source{}, recording.Disks{}, err
 	}

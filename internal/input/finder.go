@@ -102,6 +102,21 @@ func (f *Finder) GetExactTarget(ctx context.Context, hash digest.Hash) (Target, 
 	return f.printChoice(fetched, err)
 }
 
+// SelectTraceTarget returns the build that evaluates a trace with the given header. It is zero for a trace that needs none.
+func (f *Finder) SelectTraceTarget(ctx context.Context, header trace.Header) (Target, error) {
+	if header.IsHistory && (header.Target == "" || f.Path != "") {
+		return f.GetLocalTarget()
+	}
+	if header.Target == "" {
+		return Target{}, nil
+	}
+	hash, err := digest.ParseHash(header.Target)
+	if err != nil {
+		return Target{}, err
+	}
+	return f.SelectTarget(ctx, hash, header)
+}
+
 // SelectTarget returns the build that evaluates a stored trace: that of --target, or else the one with the given hash.
 func (f *Finder) SelectTarget(ctx context.Context, hash digest.Hash, header trace.Header) (Target, error) {
 	if f.Path == "" {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
@@ -21,7 +20,7 @@ import (
 // Preparer makes jobs of sources. It is safe for concurrent use.
 type Preparer struct {
 	Targets *Finder
-	// Recorder, unless zero, records the workloads instead of the local target.
+	// Recorder, unless zero, records the scripts and histories instead of the local target.
 	Recorder Target
 	Disks    recording.Disks
 	Options  job.Options
@@ -29,6 +28,8 @@ type Preparer struct {
 	Directory string
 	// ReadsOnlyHeaders estimates the cost of a trace without its data. It suits a submitter, which would decode nothing else.
 	ReadsOnlyHeaders bool
+	// ReplaceChecker, unless nil, returns the path of a copy of a trace with another checker.
+	ReplaceChecker func(ctx context.Context, tracePath string) (string, error)
 }
 
 // Job is a source with its target.
@@ -57,6 +58,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if ctx.Err() != nil {
 		return Job{}, context.Cause(ctx)
 	}
+	if p.ReplaceChecker != nil && !source.IsTrace() {
+		return Job{}, errors.New("--checker applies only to " + TraceExtension + " files")
+	}
 	if source.Suite != "" {
 		return p.prepareSuite(ctx, source.Suite)
 	}
@@ -64,6 +68,12 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		return p.prepareScript(ctx, source)
 	}
 	prepared := Job{Spec: job.Spec{Options: p.Options, EngineVersion: version.Engine}, TracePath: source.Path}
+	if p.ReplaceChecker != nil {
+		var err error
+		if prepared.TracePath, err = p.ReplaceChecker(ctx, source.Path); err != nil {
+			return Job{}, err
+		}
+	}
 	header, err := trace.ReadHeader(prepared.TracePath)
 	if kinds, _ := faults.ParseKinds(p.Options.Faults); err == nil && len(kinds) > 0 {
 		err = requireScriptTrace(prepared.TracePath)
@@ -75,16 +85,16 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 		prepared.Cost = recording.EstimateCost(prepared.TracePath, header)
 	}
 	prepared.Cost *= int64(header.ExecutionCount)
-	var target Target
-	if header.Target != "" {
-		hash, err := digest.ParseHash(header.Target)
-		if err == nil {
-			target, err = p.Targets.SelectTarget(ctx, hash, header)
-		}
-		if err != nil {
+	target := p.Recorder
+	if target.Path == "" || !header.IsHistory {
+		if target, err = p.Targets.SelectTraceTarget(ctx, header); err != nil {
 			return Job{}, err
 		}
-		prepared.Spec.Target, prepared.Target = target.Hash, target
+	}
+	prepared.Target = target
+	prepared.Spec.Target = target.Hash
+	if header.IsHistory {
+		header.Target = target.Hash.String()
 	}
 	prepared.NeedsSandbox = header.HasChecker || header.Target == "" || target.IsConfined
 	prepared.Spec.HasChecker = header.HasChecker && !prepared.Spec.Target.IsZero()

@@ -18,13 +18,8 @@ type historyReplay struct {
 // returns the function that makes the calls of one rank.
 func NewHistoryRun(history *trace.History, newExecutor func(Rank) func(*trace.HistoryCall) error) func(Rank) error {
 	replay := &historyReplay{
-		history: history, successors: make([][]int, len(history.Calls)), messages: make([][]int32, len(history.Calls)),
+		history: history, successors: history.ListSuccessors(), messages: make([][]int32, len(history.Calls)),
 		waitingRanks: map[int]*tracedRank{},
-	}
-	for index := range history.Calls {
-		for _, predecessor := range history.Calls[index].Predecessors {
-			replay.successors[predecessor] = append(replay.successors[predecessor], index)
-		}
 	}
 	return func(rank Rank) error {
 		execute := newExecutor(rank)

@@ -11,6 +11,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	tracefile "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/instrument"
@@ -38,48 +39,57 @@ type openFiles struct {
 	sectors    *fileview.SectorTable
 }
 
-func (s *service) RecordHistory(request protocol.HistoryRequest) error {
+func (s *service) RecordHistories(request protocol.HistoryRequest) error {
 	if s.definition.FileAccess == nil {
 		return errNoFileAccess
 	}
+	sources, err := tracefile.ReadExecutions(request.TracePath)
+	if err != nil {
+		return protocol.MarkTransient(err) // The service has validated the trace.
+	}
+	histories, err := tracefile.ExtractHistories(sources)
+	if err != nil {
+		return err
+	}
 	var executions []*trace.Trace
-	for _, history := range request.Histories {
-		record := func(ctx context.Context) (*trace.Trace, error) { return s.recordHistory(ctx, history, request) }
-		recorded, err := record(context.Background())
+	for _, history := range histories {
+		placed, err := s.definition.FileAccess.recordPlacements(history, sources[0].Servers[0])
 		if err != nil {
 			return err
 		}
-		recorded.Execution.Description, recorded.Execution.Coverage = history.Description, history.Coverage
-		placed, err := recorder.RecordPlacements(context.Background(), s.definition.FileAccess.Placement, recorded, record)
-		if err != nil {
-			return err
-		}
-		for _, moved := range placed {
-			if history.Description != "" {
-				moved.Execution.Description += ", and " + history.Description
-			}
-		}
-		executions = append(append(executions, recorded), placed...)
+		executions = append(executions, placed...)
 	}
 	for index, recorded := range executions {
+		recorded.Checker = sources[0].Checker
+		recorded.Workload = sources[0].Workload
 		recorded.Execution.Index = index
+		recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.TracerEngine}}
 	}
-	return s.definition.WriteTrace(request.OutputPath, executions...)
+	executions[0].Execution.Coverage = append(executions[0].Execution.Coverage, histories[0].Coverage...)
+	return s.writeTrace(request.OutputPath, executions...)
 }
 
-func (s *service) recordHistory(ctx context.Context, history *trace.History, request protocol.HistoryRequest) (*trace.Trace, error) {
-	recorded, err := s.definition.FileAccess.RecordHistory(ctx, history, request.Disk)
+// recordPlacements returns the executions of history on servers whose disks are like template, one per placement.
+func (a *FileAccess) recordPlacements(history *trace.History, template trace.Server) ([]*trace.Trace, error) {
+	record := func(ctx context.Context) (*trace.Trace, error) {
+		recorded, err := a.RecordHistory(ctx, history, template)
+		if err == nil {
+			tracefile.AddHistoryArguments(recorded, history)
+			recorded.Execution = trace.Execution{Description: history.Description}
+		}
+		return recorded, err
+	}
+	first, err := record(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	marks := slices.DeleteFunc(slices.Clone(history.Calls), func(call trace.HistoryCall) bool { return call.Name != "mark" })
-	for index := range recorded.Events {
-		if event := &recorded.Events[index]; event.Op == trace.Mark {
-			event.Data, marks = marks[0].Data, marks[1:]
+	placed, err := recorder.RecordPlacements(context.Background(), a.Placement, first, record)
+	for _, moved := range placed {
+		if history.Description != "" {
+			moved.Execution.Description += ", and " + history.Description
 		}
 	}
-	recorded.Checker, recorded.Workload, recorded.Execution = request.Checker, request.Script, trace.Execution{}
-	return recorded, nil
+	return append([]*trace.Trace{first}, placed...), err
 }
 
 func (s *service) openFileSystem() (err error) {

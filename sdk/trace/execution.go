@@ -61,6 +61,7 @@ const ContractSummary = "contract_summary"
 const CallOrders = "call_orders"
 
 // TracerEngine is the ScheduleCoverage.Kind whose Text is the engine version that has traced or imported a program.
+// Each recorded execution of a history also has one without a Text, which marks it as traced.
 const TracerEngine = "tracer_engine"
 
 // CoveredPairs is the ScheduleCoverage.Kind for which HasCoveredPairs holds.

@@ -28,3 +28,14 @@ type HistoryCall struct {
 	// Predecessors index the calls of other ranks that the process has waited for, directly or not, since its last call.
 	Predecessors []int
 }
+
+// ListSuccessors returns the inverse of the Predecessors of h.Calls.
+func (h *History) ListSuccessors() [][]int {
+	successors := make([][]int, len(h.Calls))
+	for index := range h.Calls {
+		for _, predecessor := range h.Calls[index].Predecessors {
+			successors[predecessor] = append(successors[predecessor], index)
+		}
+	}
+	return successors
+}

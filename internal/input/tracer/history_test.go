@@ -36,7 +36,7 @@ func recordHistories(t *testing.T, program string) ([]*sdktrace.History, error) 
 	t.Helper()
 	options := prepareOptions(t, ": >a/f", getPythonCommand(t, pythonPrelude+program)...)
 	options.Servers = options.Servers[:1]
-	histories, _, err := RecordHistory(t.Context(), options)
+	histories, err := RecordHistories(t.Context(), options)
 	return histories, err
 }
 

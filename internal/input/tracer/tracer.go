@@ -91,13 +91,13 @@ func Record(ctx context.Context, options Options) ([]*trace.Trace, error) {
 	return traces, nil
 }
 
-// RecordHistory is Record for a program whose one traced directory is on a parallel file system. The paths of
-// the results start with the name of the server. baseline is the first execution of Record.
-func RecordHistory(ctx context.Context, options Options) (histories []*sdktrace.History, baseline *trace.Trace, err error) {
+// RecordHistories is Record for a program whose one traced directory is on a parallel file system. The paths of
+// the results start with the name of the server.
+func RecordHistories(ctx context.Context, options Options) (histories []*sdktrace.History, err error) {
 	r := &recording{Options: options}
 	r.request.RecordsCloses = true
 	if err := r.recordExecutions(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	executions := r.executions
 	for _, e := range r.executions {
@@ -113,13 +113,13 @@ func RecordHistory(ctx context.Context, options Options) (histories []*sdktrace.
 				histories = append(histories, history)
 			}
 		case index == 0:
-			return nil, nil, err
+			return nil, err
 		default:
 			r.addUntestedOrderings(fmt.Sprintf("reruns that are not judged (%v)", err), 1)
 		}
 	}
 	histories[0].Coverage = r.coverage
-	return histories, r.buildTrace(r.executions[0]), nil
+	return histories, nil
 }
 
 // recordExecutions makes the baseline and its reruns.

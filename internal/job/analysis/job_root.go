@@ -51,6 +51,9 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	if err != nil {
 		return job.Result{}, err
 	}
+	if recording.NeedsHistoryRecording(spec, tracePath) {
+		return startHistories(ctx, spec, environment, tracePath)
+	}
 	// dispatchUnit reports an invalid trace, and only the build that has recorded a trace can add executions to it.
 	if header, err := trace.ReadHeader(tracePath); err == nil && header.Target == spec.Target.String() {
 		result, stored, err := recording.RecordOmittedExecutions(ctx, spec, environment, tracePath)
@@ -71,6 +74,26 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	return result, err
 }
 
+// startHistories is the root unit of a traced program. It records its calls on spec.Target, and lists the units of the executions.
+func startHistories(ctx context.Context, spec job.Spec, environment job.Environment, tracePath string) (job.Result, error) {
+	result, stored, err := recording.RecordHistories(ctx, spec, environment, tracePath)
+	if stored.ExecutionCount > 1 {
+		result.Children = listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
+	} else if stored.ExecutionCount == 1 {
+		result.Children = []job.Unit{{}}
+	}
+	if stored.ExecutionCount > 0 && lacksTracerSearch(stored.First) {
+		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: sdktrace.TestedSchedules})
+	}
+	return result, err
+}
+
+// lacksTracerSearch reports whether the tracer of another engine has made first, and has stated no bound.
+func lacksTracerSearch(first sdktrace.Execution) bool {
+	return !slices.Contains(first.Coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}) &&
+		!slices.ContainsFunc(first.Coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound })
+}
+
 // lacksScheduleSearch reports whether spec.Target has not searched the schedules and placements of the trace at tracePath,
 // which does not state a bound itself. The search of another build rests on that build's recovery, oracle and engine.
 // For a traced program, the tracer of this engine must have made the search.
@@ -80,8 +103,7 @@ func lacksScheduleSearch(spec job.Spec, tracePath string) bool {
 		return entry.Kind == sdktrace.ScheduleBound && entry.Text == sdktrace.TestedSchedules
 	}
 	if err == nil && len(first.Checker) > 0 {
-		return !slices.Contains(first.Execution.Coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}) &&
-			!slices.ContainsFunc(first.Execution.Coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound })
+		return lacksTracerSearch(first.Execution)
 	}
 	return err == nil && first.Target != "" && first.Target != spec.Target.String() && !slices.ContainsFunc(first.Execution.Coverage, statesBound)
 }

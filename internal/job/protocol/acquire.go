@@ -28,6 +28,15 @@ func AcquireTarget(ctx context.Context, environment job.Environment, spec job.Sp
 	return acquireProcess(ctx, environment, spec, process.Request{})
 }
 
+// AcquireRecorder is AcquireTarget for a process that can read the file at inputPath, under the path that it returns.
+func AcquireRecorder(ctx context.Context, environment job.Environment, spec job.Spec, inputPath string) (*Client, string, error) {
+	client, err := acquireProcess(ctx, environment, spec, process.Request{InputPath: inputPath})
+	if err != nil {
+		return nil, "", err
+	}
+	return client, client.process.InputPath, nil
+}
+
 // AcquireTrace returns the target of spec with the trace of spec opened. graph is that of the trace. The process may have
 // served earlier units of the same job, but no other. The caller must call Close.
 func AcquireTrace(ctx context.Context, environment job.Environment, spec job.Spec, graph *persistence.Graph, role Role) (*Client, error) {

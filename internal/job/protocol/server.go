@@ -63,7 +63,7 @@ func listHandlers(target Target) map[string]handler {
 		"ListRestartCalls": newHandler(target.ListRestartCalls),
 		"Open":             newHandler(target.Open),
 		"ReadFiles":        newHandler(target.ReadFiles),
-		"RecordHistory":    newHandler(func(message historyMessage) (bool, error) { return true, message.recordHistory(target) }),
+		"RecordHistories":  newHandler(func(request HistoryRequest) (bool, error) { return true, target.RecordHistories(request) }),
 		"RecordWorkload":   newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
 		"Replay":           newHandler(target.Replay),
 		"ScreenFaults":     newHandler(target.ScreenFaults),

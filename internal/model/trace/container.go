@@ -10,8 +10,11 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Version is the version of the binary format, which docs/architecture.md describes.
-const Version = 3
+// Version is the latest version of the binary format, which docs/architecture.md describes. Only a history has it. Its layout is
+// that of recordingVersion, whose readers would take it for a recording without disk calls.
+const Version = 4
+
+const recordingVersion = 3
 
 // MaxRecordBytes limits everything but the payloads, after decompression.
 const MaxRecordBytes = 1 << 30
@@ -34,8 +37,8 @@ type Header struct {
 	// EventCount and CallCount are the lengths of Trace.Events and Trace.Calls in the first execution.
 	EventCount, CallCount int
 	ExecutionCount        int
-	// IsVersion1 and IsVersion2 are those of Trace.
-	IsVersion1, IsVersion2 bool
+	// IsHistory, IsVersion1 and IsVersion2 are those of Trace.
+	IsHistory, IsVersion1, IsVersion2 bool
 }
 
 func getHeader(t *Trace) Header {
@@ -43,7 +46,7 @@ func getHeader(t *Trace) Header {
 		Target: t.Target, HasChecker: len(t.Checker) > 0, EventCount: len(t.Events), CallCount: len(t.Calls),
 
 		DiskFormat: t.System.DiskFormat, ProgramPath: t.System.ProgramPath, ExecutionCount: 1,
-		IsVersion1: t.IsVersion1, IsVersion2: t.IsVersion2,
+		IsHistory: t.IsHistory, IsVersion1: t.IsVersion1, IsVersion2: t.IsVersion2,
 	}
 }
 
@@ -92,11 +95,14 @@ func checkFileSize(size int64) error {
 
 // encodeFile returns the pieces of the file. mappedPieces are those of a mapped literal section.
 func (c *container) encodeFile(mappedPieces [][]byte) ([][]byte, error) {
-	file, version := writer{data: make([]byte, preambleLength)}, uint32(Version)
-	if c.header.IsVersion1 {
+	file, version := writer{data: make([]byte, preambleLength)}, uint32(recordingVersion)
+	switch {
+	case c.header.IsVersion1:
 		version = 1
-	} else if c.header.IsVersion2 {
+	case c.header.IsVersion2:
 		version = 2
+	case c.header.IsHistory:
+		version = Version
 	}
 	c.header.ExecutionCount = len(c.executions)
 	codeHeader(&file, &c.header)
@@ -162,7 +168,7 @@ func openContainer(file io.ReaderAt, fileSize int64) (*container, error) {
 	}
 	size, r := int64(len(content)+checksumLength), &reader{data: content[preambleLength:]}
 	c := &container{file: file, mappedOffset: getMappedOffset(size)}
-	c.header = Header{IsVersion1: version == 1, IsVersion2: version == 2, ExecutionCount: 1}
+	c.header = Header{IsHistory: version == Version, IsVersion1: version == 1, IsVersion2: version == 2, ExecutionCount: 1}
 	codeHeader(r, &c.header)
 	if count := c.header.ExecutionCount; count < 1 || count > MaxStoredExecutionCount {
 		r.setError(fmt.Errorf("%d executions, expected 1 to %d", count, MaxStoredExecutionCount))

@@ -67,7 +67,7 @@ func openContent(content []byte) (*container, error) {
 
 func (c *container) decodeFirstExecution(payloads *payloadDecoder) (*Trace, error) {
 	data, err := c.executions[0].records.decompressFrame(min(payloads.remainingBytes, MaxRecordBytes))
-	if err == nil && payloads.needsData {
+	if err == nil && payloads.needsData && payloads.literals == nil {
 		payloads.literals, err = c.readLiterals(payloads.remainingBytes)
 		payloads.remainingBytes -= len(payloads.literals)
 	}
@@ -75,7 +75,7 @@ func (c *container) decodeFirstExecution(payloads *payloadDecoder) (*Trace, erro
 		return nil, err
 	}
 	records, header := &reader{data: data}, c.header
-	t := &Trace{Target: header.Target, IsVersion1: header.IsVersion1, IsVersion2: header.IsVersion2}
+	t := &Trace{Target: header.Target, IsHistory: header.IsHistory, IsVersion1: header.IsVersion1, IsVersion2: header.IsVersion2}
 	t.System.DiskFormat, t.System.ProgramPath = header.DiskFormat, header.ProgramPath
 	decodeRecords(records, payloads, t)
 	if header.ExecutionCount = 1; len(records.data) > 0 || getHeader(t) != header {

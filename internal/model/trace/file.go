@@ -60,6 +60,29 @@ func ReadExecutionWithData(path string, index int) (*Trace, error) {
 	return readExecution(path, index, &payloadDecoder{needsData: true})
 }
 
+// ReadExecutions is ReadFile for all executions of a binary trace, which share the memory of their payloads.
+func ReadExecutions(path string) ([]*Trace, error) {
+	return readContainer(path, func(c *container) (executions []*Trace, err error) {
+		var literals []byte
+		for index := range c.executions {
+			selected := *c
+			payloads := &payloadDecoder{needsData: true, remainingBytes: MaxPayloadBytes, literals: literals}
+			if err := selected.selectExecution(index); err != nil {
+				return nil, err
+			}
+			t, err := selected.decodeFirstExecution(payloads)
+			if err != nil {
+				return nil, err
+			}
+			if c.header.hasSharedLiterals() {
+				literals = payloads.literals
+			}
+			executions = append(executions, t)
+		}
+		return executions, nil
+	})
+}
+
 func readExecution(path string, index int, payloads *payloadDecoder) (*Trace, error) {
 	if isJSONLines(path) {
 		content, err := readContent(path)

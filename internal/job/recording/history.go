@@ -1,0 +1,44 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/internal/result/report"
+)
+
+// NeedsHistoryRecording reports whether the trace at tracePath has the calls of a traced program, but no recording of them on
+// spec.Target. The recording of another build says nothing about the requests that this one would make.
+func NeedsHistoryRecording(spec job.Spec, tracePath string) bool {
+	first, err := trace.ReadFileWithoutData(tracePath) // The job's first unit reports an invalid trace.
+	return err == nil && !spec.Target.IsZero() && trace.HasHistory(first) && (first.IsHistory || first.Target != spec.Target.String())
+}
+
+// RecordHistories records the calls of the trace at tracePath on spec.Target, and stores the resulting trace. A call that
+// the target refuses is a result with an Error.
+func RecordHistories(
+	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
+) (result job.Result, stored StoredTrace, err error) {
+	client, inputPath, err := protocol.AcquireRecorder(ctx, environment, spec, tracePath)
+	if err != nil {
+		return result, stored, err
+	}
+	defer func() {
+		client.Close()
+		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
+	}()
+	request := protocol.HistoryRequest{TracePath: inputPath, OutputPath: filepath.Join(client.GetDirectory(), traceName)}
+	err = client.RecordHistories(request)
+	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
+		return job.Result{Error: "the target cannot repeat the calls of the traced program: " + targetError.Message}, stored, nil
+	} else if err != nil {
+		return result, stored, err
+	}
+	result.Summary.Recording = &report.Recording{}
+	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
+	return result, stored, err
+}
