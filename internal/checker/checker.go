@@ -187,6 +187,8 @@ func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	variation.mayHideDamage = func(path string) bool { return r.mayHideDamage(img, output, path) }
 	variation.omitsVariants = r.OmitsVariants
+	// The audit and replays vary the times regardless, because a compiled module of Python does not report its uses.
+	variation.trustsFieldReports = r.firstRequest.AllowsFork && !r.IgnoresAccesses
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
 	if err == nil {

@@ -28,6 +28,8 @@ type metadataVariation struct {
 	// mayHideDamage reports whether the file at a path must be the newest in one run, however many files there are.
 	mayHideDamage func(path string) bool
 	omitsVariants bool
+	// trustsFieldReports omits the runs with other times unless the first has MayUseTimes.
+	trustsFieldReports bool
 	// first is the run whose result counts.
 	first runResult
 	// accesses are those of all runs.
@@ -45,6 +47,9 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	}
 	if v.accesses = v.first.Accesses; v.omitsVariants {
 		return nil
+	}
+	if v.trustsFieldReports && !v.first.MayUseTimes {
+		return v.confirmWidenedFailure(request)
 	}
 	timedPaths := v.first.TimedPaths
 	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount || v.first.UsesTimes

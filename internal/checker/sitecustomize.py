@@ -8,6 +8,8 @@ import sys
 
 CHECKER_DIRECTORY = os.path.dirname(os.path.dirname(__file__))
 
+FIRST_IMAGE_INODE_NUMBER = 1 << 52
+
 
 def searches_image() -> bool:
     """Returns whether an import can find files of the image or of a copy, which a crash can have damaged."""
@@ -58,6 +60,12 @@ class EmptyFinder:
         return pkgutil.iter_importer_modules(importlib.machinery.FileFinder(CHECKER_DIRECTORY), prefix)
 
 
+def report_load(status) -> None:
+    """Reports that the program receives a time or the inode number of status, if that belongs to a file of the image."""
+    if tuple.__getitem__(status, 1) >= FIRST_IMAGE_INODE_NUMBER:
+        os.access("/crashcut/loaded-times", os.F_OK)
+
+
 def report_field_use(name: str, path: str) -> None:
     """Makes each use of the field name of a status look up path. Installed libraries only pass times on, so those are exempt."""
     field = getattr(os.stat_result, name)
@@ -68,9 +76,19 @@ def report_field_use(name: str, path: str) -> None:
             frame = frame.f_back or frame
         if name == "st_blocks" or not frame.f_code.co_filename.startswith("<frozen") and "/python3" not in frame.f_code.co_filename:
             os.access(path, os.F_OK)
+        if name != "st_blocks":
+            report_load(status)
         return field.__get__(status)
 
     setattr(os.stat_result, name, property(get_field))
+
+
+def wrap_with_load_report(function):
+    def call_function(status, *arguments):
+        report_load(status)
+        return function(status, *arguments)
+
+    return call_function
 
 
 if sys.version_info >= (3, 8):  # The type is immutable in earlier versions.
@@ -78,6 +96,9 @@ if sys.version_info >= (3, 8):  # The type is immutable in earlier versions.
     report_field_use("st_blocks", "/crashcut/used-blocks")
     for time_name in "st_atime", "st_mtime", "st_ctime", "st_atime_ns", "st_mtime_ns", "st_ctime_ns":
         report_field_use(time_name, "/crashcut/used-times")
+    os.stat_result.st_ino = property(wrap_with_load_report(os.stat_result.st_ino.__get__))
+    for method_name in "__getitem__", "__iter__", "__lt__", "__gt__", "__le__", "__ge__", "__repr__", "__reduce__":
+        setattr(os.stat_result, method_name, wrap_with_load_report(getattr(os.stat_result, method_name)))
 sys.path_importer_cache[CHECKER_DIRECTORY] = sys.path_importer_cache[os.path.realpath(CHECKER_DIRECTORY)] = EmptyFinder()
 sys.meta_path.append(SearchReporter)
 atexit.register(report_missing_module)

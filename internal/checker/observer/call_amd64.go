@@ -46,6 +46,7 @@ func (c *call) interpretCall() error {
 		handlers[number](c)
 	case idArguments[number] != nil || idResults[number]:
 		return c.translateIDs()
+	case descriptorArguments[number] != nil:
 	default:
 		c.markOpaque()
 	}

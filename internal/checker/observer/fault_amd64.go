@@ -175,6 +175,8 @@ func (c *call) watchResult() {
 		case errno == unix.EIO && !c.hasFileType(unix.S_IFCHR), // A terminal gives EIO when its other end is closed.
 			errno == unix.ESTALE, errno == unix.EUCLEAN, errno == unix.EBADMSG, errno == unix.ENFILE:
 			c.addFault("a system call failed with %q", errno.Error())
+		case errno == unix.EFAULT:
+			c.recordMemoryFault()
 		case c.exceedsInheritedLimit(errno):
 			c.resourceError = errno
 		case registers.Rax < c.getWriteLength() && c.hasFileType(unix.S_IFREG):

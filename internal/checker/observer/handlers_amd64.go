@@ -208,9 +208,7 @@ func (c *call) usePath(descriptorIndex, pathIndex int, use pathUse) {
 		descriptor = int32(c.getArgument(descriptorIndex))
 	}
 	c.requestsFork = filePath == ForkPointPath && c.taskID == c.rootID
-	c.owner.reportsFieldUses = c.owner.reportsFieldUses || filePath == FieldReportsPath
-	if filePath == FieldReportsPath || filePath == UsedBlocksPath || filePath == UsedTimesPath {
-		c.usesBlocks, c.usesTimes = c.usesBlocks || c.isTouched && filePath == UsedBlocksPath, c.usesTimes || c.isTouched && filePath == UsedTimesPath
+	if c.recordFieldReport(filePath) {
 		return
 	}
 	if module, isMissing := strings.CutPrefix(filePath, MissingModulePrefix); isMissing {
@@ -255,7 +253,6 @@ func (c *call) useFile(file resolution, use pathUse) {
 		c.isModified = true
 	case file.absolutePath == "" || path.Dir(file.absolutePath) == "/dev" || strings.HasPrefix(file.absolutePath, "/proc/"):
 	case unix.Access(path.Dir(file.absolutePath), unix.W_OK) == nil:
-		c.hasSideEffect = true
 		c.recordChange(file)
 	}
 }

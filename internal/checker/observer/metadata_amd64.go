@@ -22,7 +22,7 @@ const (
 	blocksPerPage = trace.PageSize / 512
 	// reversedTimesEnd is in the year 2001.
 	reversedTimesEnd = 1_000_000_000
-	// firstInodeNumber is above the numbers of the checker's other files, and exact as a float64.
+	// firstInodeNumber is above the numbers of the checker's other files, and exact as a float64. sitecustomize.py has it too.
 	firstInodeNumber = 1 << 52
 )
 
@@ -66,6 +66,23 @@ func (i *inputs) listTimedPaths() (timedPaths, ancestors []string) {
 
 func countPages(size int64) int64 { return (size + trace.PageSize - 1) / trace.PageSize }
 
+// recordFieldReport reports whether filePath is one of the paths with which an interpreter reports its uses of a status.
+func (c *call) recordFieldReport(filePath string) bool {
+	switch filePath {
+	case FieldReportsPath:
+		c.owner.reportsFieldUses = true
+	case UsedBlocksPath:
+		c.usesBlocks = c.usesBlocks || c.isTouched
+	case UsedTimesPath:
+		c.usesTimes = c.usesTimes || c.isTouched
+	case LoadedTimesPath:
+		c.mayUseTimes = true
+	default:
+		return false
+	}
+	return true
+}
+
 // handleStatus returns the handler of a call that resolve interprets, and that fills the buffer in argument bufferIndex.
 func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 	return func(c *call) {
@@ -73,6 +90,7 @@ func handleStatus(resolve func(*call), bufferIndex int) func(*call) {
 			return
 		}
 		c.file.target.isStatusRead = true
+		c.mayUseTimes = c.mayUseTimes || !c.owner.reportsFieldUses
 		if mask := c.getArgument(3); c.registers.Orig_rax == unix.SYS_STATX && mask&unix.STATX_UID == 0 { // Otherwise it asks for all fields.
 			c.usesTimes = c.usesTimes || mask&(unix.STATX_ATIME|unix.STATX_MTIME|unix.STATX_CTIME|unix.STATX_BTIME) != 0
 		}

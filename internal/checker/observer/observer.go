@@ -5,7 +5,7 @@
 // that the observer cannot interpret counts as a read of everything. What an image does not define is set by the
 // Request: times, block counts and the order of listings. The files that a run creates outside the image are removed after it.
 //
-// The observer is also a fork server. If the checker is one thread with no open file when it first touches its
+// The observer is also a fork server. If the checker is one process with one running thread when it first touches its
 // inputs, it is suspended there, and each run is a fork of that process. An interpreter thus loads its libraries once.
 package observer
 
@@ -29,12 +29,14 @@ const (
 	LostModulePrefix = "/crashcut/lost-module/"
 	// SearchedLostModulePrefix then replaces SearchedModulePrefix.
 	SearchedLostModulePrefix = "/crashcut/searched-lost-module/"
-	// FieldReportsPath is looked up by a process that will report its uses of a status with the next two paths.
+	// FieldReportsPath is looked up by a process that will report its uses of a status with the next three paths.
 	FieldReportsPath = "/crashcut/field-reports"
 	// UsedBlocksPath is looked up when a Python checker uses the block count of a status.
 	UsedBlocksPath = "/crashcut/used-blocks"
 	// UsedTimesPath is its counterpart for the times.
 	UsedTimesPath = "/crashcut/used-times"
+	// LoadedTimesPath is looked up when any Python code, in a library too, loads a time or the inode number of a file of the image.
+	LoadedTimesPath = "/crashcut/loaded-times"
 	// SourceSuffix turns the path of a checker that is only a wrapper into that of the user's script.
 	SourceSuffix = "-source"
 	// SurroundingsPath is relative to the checker's directory. It may have a list of the names that the user has near the checker. Each entry is a
@@ -119,6 +121,8 @@ type Run struct {
 	UsesBlocks bool
 	// UsesTimes is set if the checker is known to use the times of a status. It may do so without it.
 	UsesTimes bool
+	// MayUseTimes is false if only processes that report their uses have received a status, and none has looked up LoadedTimesPath.
+	MayUseTimes bool
 	// HasWidenedReads is whether Accesses count each opened file as read entirely, because the checker makes many reads.
 	HasWidenedReads bool
 	isAbandoned     bool

@@ -2,10 +2,8 @@ package observer
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
-	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -101,28 +99,11 @@ type template struct {
 	output []byte
 	// createdPaths are the files that it had created when it asked to be forked.
 	createdPaths pathSet
+	// inherited is empty if it has asked to be forked.
+	inherited inheritedState
 	// process and searches are its history.
 	process
 	searches []Search
-}
-
-// sharedMappingPattern matches a writable shared mapping in /proc/PID/maps.
-var sharedMappingPattern = regexp.MustCompile(`(?m)^\S+ .w.s `)
-
-// hasOnlyPrivateState reports whether the forks of a process would share nothing but log and /dev/null, and lose no child.
-func hasOnlyPrivateState(pid int, log *os.File) bool {
-	directory := fmt.Sprint("/proc/", pid)
-	descriptors, descriptorsErr := os.ReadDir(directory + "/fd")
-	mappings, mappingsErr := os.ReadFile(directory + "/maps")
-	logInfo, logErr := log.Stat()
-	children, _ := os.ReadFile(fmt.Sprint(directory, "/task/", pid, "/children")) // Some kernels lack the file.
-	if errors.Join(descriptorsErr, mappingsErr, logErr) != nil || len(children) > 0 || sharedMappingPattern.Match(mappings) {
-		return false
-	}
-	return !slices.ContainsFunc(descriptors, func(entry os.DirEntry) bool {
-		info, err := os.Stat(directory + "/fd/" + entry.Name())
-		return err != nil || !os.SameFile(info, logInfo) && info.Mode()&os.ModeCharDevice == 0
-	})
 }
 
 // startLauncher returns a template that is about to execute command under the seccomp filter.
@@ -149,11 +130,41 @@ func (t *tracer) startLauncher(argument string, command []string, log *os.File) 
 	return launcher, errors.Join(err, unix.PtraceSetOptions(launcher.pid, ptrace.AllOptions))
 }
 
+// getRestartRegisters returns the registers with which a task, after another system call, makes that of t.
+func (t *template) getRestartRegisters() unix.PtraceRegs {
+	restart := t.registers
+	restart.Rip -= instructionLength
+	restart.Rax = restart.Orig_rax
+	restart.Orig_rax = ^uint64(0)
+	return restart
+}
+
+// injectCall makes source execute a system call that no signal interrupts and the filter permits, and then stop at its own again.
+func (t *tracer) injectCall(source *template, number uint64, arguments ...uint64) error {
+	registers, restart := source.registers, source.getRestartRegisters()
+	registers.Orig_rax = number
+	for index, argument := range arguments {
+		*ptrace.GetArgumentRegister(&registers, index) = argument
+	}
+	if err := unix.PtraceSetRegs(source.pid, &registers); err != nil {
+		return err
+	}
+	if _, err := t.stepTask(source.pid); err != nil {
+		return err
+	}
+	if err := unix.PtraceGetRegs(source.pid, &registers); err != nil {
+		return err
+	}
+	if int64(registers.Rax) < 0 {
+		return syscall.Errno(-registers.Rax)
+	}
+	return errors.Join(unix.PtraceSetRegs(source.pid, &restart), t.resumeUntilCall(source.pid))
+}
+
 // forkTemplate makes source call clone, and returns the ID of the running child, whose parent is this process.
 func (t *tracer) forkTemplate(source *template) (int, error) {
-	clone, restart := source.registers, source.registers
+	clone, restart := source.registers, source.getRestartRegisters()
 	clone.Orig_rax, clone.Rdi, clone.Rsi = unix.SYS_CLONE, unix.CLONE_PARENT|uint64(unix.SIGCHLD), 0
-	restart.Rip, restart.Rax, restart.Orig_rax = restart.Rip-instructionLength, restart.Orig_rax, ^uint64(0)
 	var childID uint
 	for childID == 0 {
 		if err := unix.PtraceSetRegs(source.pid, &clone); err != nil {
@@ -226,7 +237,7 @@ func installFilter(widensReads bool) error {
 		if widensReads && slices.Contains(readCalls, number) {
 			continue
 		}
-		if handlers[number] != nil || idArguments[number] != nil || idResults[number] {
+		if handlers[number] != nil || descriptorArguments[number] != nil || idArguments[number] != nil || idResults[number] {
 			numbers = append(numbers, uint32(number))
 		}
 	}

@@ -133,12 +133,14 @@ type execution struct {
 	listings map[listingKey][][]byte
 	// hasSideEffect is whether the checker has done something that a fork would not repeat.
 	hasSideEffect, requestsFork, mustRepeat bool
-	// usesBlocks and usesTimes are those of Run.
-	usesBlocks, usesTimes bool
+	// usesBlocks, usesTimes and mayUseTimes become the fields of Run.
+	usesBlocks, usesTimes, mayUseTimes bool
 	// watchpoints is indexed by the ID of a task.
 	watchpoints map[int]watchpoints
 	// unfinishedCalls holds the call that each task is making, if its result is needed.
 	unfinishedCalls map[int]*call
+	// newPaths were missing when the checker first changed them. They are a side effect only while they exist.
+	newPaths []string
 	// createdPaths are removed after the run.
 	createdPaths pathSet
 	// readCount and isAbandoned belong to countRead.
@@ -205,6 +207,7 @@ func (e *execution) describeRun(rootStatus unix.WaitStatus) Run {
 		MustRepeat: e.mustRepeat, Status: rootStatus.ExitStatus(), Accesses: e.listAccesses(e.root), HasModifiedImage: e.isModified,
 		OpenedPaths: e.listOpenedPaths(), RemovedPaths: e.removedPaths,
 		HasWidenedReads: e.widensReads, isAbandoned: e.isAbandoned, MachineFault: e.fault, UsesBlocks: e.usesBlocks, UsesTimes: e.usesTimes,
+		MayUseTimes: e.mayUseTimes,
 	}
 	result.TimedPaths, result.TimedAncestors = e.listTimedPaths()
 	e.recordMissingInterpreter()
@@ -277,6 +280,9 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 	if stop.Status.StopSignal() == unix.SIGTRAP && e.handleTrap(stop.TaskID) {
 		return ptrace.ContinueTask(stop.TaskID, 0)
 	}
+	if stop.Status.StopSignal() == unix.SIGSEGV {
+		e.recordMemoryFault()
+	}
 	if stop.Status.StopSignal() == unix.SIGPIPE {
 		owner.isInterrupted = true
 	}
@@ -314,21 +320,22 @@ func (e *execution) handleCall(id int, owner *process) error {
 	if err := unix.PtraceGetRegs(id, &c.registers); err != nil {
 		return err
 	}
+	if c.usesInheritedState() {
+		e.abandonFork()
+		return nil
+	}
 	wasTouched := e.isTouched
 	c.recordWrittenCounts()
 	if err := c.interpretCall(); err != nil {
 		return err
 	}
-	needsTemplate := e.request.AllowsFork && e.warmed == nil && !e.isForkUnsafe
-	if needsTemplate && !wasTouched && id == e.rootID && (e.requestsFork || e.isTouched && e.canForkRoot()) {
-		output, err := io.ReadAll(io.NewSectionReader(e.log, 0, maxTemplateOutputLength))
-		if err != nil {
-			return err
+	if needsTemplate := e.request.AllowsFork && e.warmed == nil && !e.isForkUnsafe; needsTemplate && !wasTouched && id == e.rootID {
+		if e.requestsFork {
+			return c.suspendRoot(inheritedState{})
 		}
-		e.warmed = &template{pid: id, registers: c.registers, output: output, createdPaths: e.createdPaths, process: *e.root}
-		e.recordScratchSearches(e.createdPaths)
-		e.warmed.searches, e.root, e.createdPaths = e.searches, &process{}, pathSet{}
-		return e.forkRoot()
+		if inherited := e.findInheritedState(); inherited != nil {
+			return c.suspendRoot(*inherited)
+		}
 	}
 	if c.usesPosition && len(e.tasks) > 1 {
 		// No other task that shares the file position starts a read before this one has returned.
@@ -341,7 +348,21 @@ func (e *execution) handleCall(id int, owner *process) error {
 	return ptrace.ContinueTask(id, 0)
 }
 
-// canForkRoot reports whether a fork of the first process behaves as a new checker would at this point.
-func (e *execution) canForkRoot() bool {
-	return !e.hasSideEffect && len(e.tasks) == 1 && hasOnlyPrivateState(e.rootID, e.log)
+// suspendRoot makes the first process a template that is about to make c, and continues the run in its first fork.
+func (c *call) suspendRoot(inherited inheritedState) error {
+	output, err := io.ReadAll(io.NewSectionReader(c.log, 0, maxTemplateOutputLength))
+	if err != nil {
+		return err
+	}
+	c.recordScratchSearches(c.createdPaths)
+	c.warmed = &template{
+		pid: c.taskID, registers: c.registers, output: output, createdPaths: c.createdPaths, inherited: inherited,
+		process: *c.root, searches: c.searches,
+	}
+	c.root = &process{}
+	c.createdPaths = pathSet{}
+	if err := c.protectMappings(c.warmed); err != nil {
+		return err
+	}
+	return c.forkRoot()
 }

@@ -92,6 +92,11 @@ func (s pathSet) containsPath(absolutePath string) bool {
 
 // recordChange handles a call that creates or modifies a file outside the image.
 func (c *call) recordChange(file resolution) {
+	if file.missingPath != "" && !c.isTouched {
+		c.newPaths = append(c.newPaths, file.absolutePath)
+	} else if !slices.Contains(c.newPaths, file.absolutePath) {
+		c.hasSideEffect = true
+	}
 	switch {
 	case c.createdPaths.containsPath(file.absolutePath) || sandbox.IsWithin(file.absolutePath, c.imageDirectory):
 	case file.missingPath == "":

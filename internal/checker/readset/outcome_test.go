@@ -4,6 +4,8 @@ package readset
 
 import (
 	"fmt"
+	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 
@@ -88,5 +90,22 @@ func TestConcurrentMissesRunOnce(t *testing.T) {
 	group.Wait()
 	if replayCount := sumReplayCounts(runners); replayCount != 1 {
 		t.Errorf("%d runs, expected 1", replayCount)
+	}
+}
+
+func TestPythonCheckerThatLoadsTimesRunsWithOtherTimes(t *testing.T) {
+	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+		t.Skip("the test needs /usr/bin/python3")
+	}
+	setup := []trace.Event{{Op: trace.Create, Path: "/a"}, {Op: trace.Create, Path: "/b"}}
+	for _, key := range []string{"a.st_mtime", "a.st_ino", "a[8]", "list(a)", "a"} {
+		program := "#!/usr/bin/python3\nimport os, sys\nos.chdir(sys.argv[1] + '/server0')\nkey = lambda a: " + key +
+			"\nsys.exit(key(os.stat('a')) > key(os.stat('b')))\n"
+		g := buildGraph(t, trace.DefaultModel, program, setup, nil)
+		runner := newSharingRunners(t, g, 1)[0]
+		_, err := runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet()))
+		if !strings.Contains(fmt.Sprint(err), "changes with the modification times") {
+			t.Errorf("with the key %s, the error is %v", key, err)
+		}
 	}
 }

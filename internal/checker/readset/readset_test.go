@@ -203,18 +203,31 @@ func TestPythonCheckerStartsOnceUnlessItHasSideEffects(t *testing.T) {
 	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
 		t.Skip("the test needs /usr/bin/python3")
 	}
-	for prelude, isForked := range map[string]bool{
-		"": true, "file = open(__file__)": false, "os.rmdir(__import__('tempfile').mkdtemp())": false,
-		"file = open(__file__); os.access('/crashcut/fork', 0)": true,
+	const poller = "r, w = os.pipe(); p = select.poll(); p.register(r); t = threading.Thread(target=p.poll, daemon=True); t.start()\n" +
+		"while not open(f'/proc/self/task/{t.native_id}/syscall').read().startswith('7 '): time.sleep(0.01)"
+	// Each source is the code before the first use of the image, and that after it.
+	for source, isForked := range map[[2]string]bool{
+		{}:                        true,
+		{"file = open(__file__)"}: true,
+		{"file = open(__file__)", "assert file.read()"}:                           false,
+		{"file = open(__file__); os.access('/crashcut/fork', 0)"}:                 true,
+		{"os.rmdir(tempfile.mkdtemp())"}:                                          true,
+		{"tempfile.mkdtemp()"}:                                                    false,
+		{"memory = mmap.mmap(-1, 1)", "assert memory[0] == 0"}:                    true,
+		{"memory = mmap.mmap(-1, 1)", "assert memory[0] == 0; memory[0] = 1"}:     false,
+		{"memory = mmap.mmap(-1, 1)", "open(__file__, 'rb', 0).readinto(memory)"}: false,
+		{poller}: true,
+		{poller, "os.write(os.dup(w), b'x'); t.join()"}:                                                false,
+		{"e = threading.Event(); t = threading.Thread(target=e.wait); t.start()", "e.set(); t.join()"}: false,
 	} {
-		program := "#!/usr/bin/python3\nimport os, sys\nprint(os.urandom(8).hex(), flush=True)\n" + prelude +
-			"\nos.listdir(sys.argv[1])\nsys.exit(7)\n"
+		program := "#!/usr/bin/python3\nimport mmap, os, select, sys, tempfile, threading, time\nprint(os.urandom(8).hex(), flush=True)\n" +
+			source[0] + "\nos.listdir(sys.argv[1])\n" + source[1] + "\nsys.exit(7)\n"
 		g := buildGraph(t, trace.DefaultModel, program, nil, []trace.Event{{Op: trace.Create, Path: "/f"}})
 		runner := NewRunner(g, image.NewBuilder(g), job.Spec{Options: job.Options{DisableSharedTable: true}}, newEnvironment(t))
 		first := testutil.RequireValue(runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
 		second := testutil.RequireValue(runner.CheckImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
 		if runner.Close(); (first.Message == second.Message) != isForked || second.Damage != "checker exits with status 7" {
-			t.Errorf("after %q, two runs give %+v and %+v", prelude, *first, *second)
+			t.Errorf("after %q, two runs give %+v and %+v", source, *first, *second)
 		}
 	}
 }
