@@ -45,10 +45,7 @@ func checkBuild(t *testing.T, build mutants.Mutant) []report.Report {
 
 // runCheck compiles build, and returns the reports of `crashcut check` with its flags and arguments.
 func runCheck(t *testing.T, build mutants.Mutant, arguments ...string) (reports []report.Report) {
-	targetPath := filepath.Join(t.TempDir(), "target")
-	if err := build.BuildTarget(t.Context(), targetPath); err != nil {
-		t.Fatal(err)
-	}
+	targetPath := buildTarget(t, build)
 	arguments = slices.Concat([]string{"check", "--json", "--quiet", "--target", targetPath}, arguments, build.Flags)
 	var stderr strings.Builder
 	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "crashcut"), arguments...)

@@ -13,10 +13,12 @@ const (
 	restartableFile   = "stripefs/restartable_server.go"
 )
 
+var faultDesigns = []Design{stopOnSyncError, writeRetry, synchronousTrims, checkpointRewrite, chainedMirroring}
+
 // ListFaultBuilds returns correct designs, and bugs of error paths, retries and mirrors, for the quick suite.
 // The Title of a bug must match one of its findings. One that the suite once missed has a Workload of suite.GetFaultSuite.
 func ListFaultBuilds() (builds []mutants.Mutant) {
-	for _, design := range []Design{stopOnSyncError, writeRetry, synchronousTrims, checkpointRewrite, chainedMirroring} {
+	for _, design := range faultDesigns {
 		builds = append(builds, design.ListBuilds()...)
 	}
 	return slices.Concat(builds, faultBugs, laterFaultBugs)

@@ -39,6 +39,7 @@ func BuildPrograms(ctx context.Context, commit, outputDirectory string) error {
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", outputDirectory+"/", "./cmd/...")
 	build.Dir = sourceDirectory
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // As in `make build`, whose libraries are then cached.
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build commit %s: %w\n%s", commit, err, output)
 	}

@@ -3,10 +3,12 @@ package overlay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -57,18 +59,20 @@ type insertions map[string]map[int]string
 
 // findInsertions returns the text that makes each edited function run its new body in variant number. It
 // returns nil if the edits change more than function bodies and the ends of files.
-func findInsertions(moduleRoot string, edits []Edit, number int) (insertions, error) {
-	sources, err := ApplyEdits(moduleRoot, edits)
+func findInsertions(moduleRoot string, baseSources map[string]string, edits []Edit, number int) (insertions, error) {
+	sources, err := applyEditsTo(maps.Clone(baseSources), moduleRoot, edits)
 	if err != nil {
 		return nil, err
 	}
 	found := insertions{}
 	for path, source := range sources {
-		original, err := os.ReadFile(path)
-		if err != nil {
+		original, err := readSource(baseSources, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
-		before, err := parseDeclarations(path, string(original))
+		before, err := parseDeclarations(path, original)
 		if err != nil {
 			return nil, err
 		}
@@ -98,14 +102,19 @@ func findInsertions(moduleRoot string, edits []Edit, number int) (insertions, er
 
 // Combine builds mainPackage, as Build does, with all those variants whose edits only change function bodies
 // and append declarations. The appended names must differ between variants, and have no effect by themselves.
-func Combine(ctx context.Context, mainPackage string, variants map[string][]Edit) (*Combination, error) {
+// baseEdits, which may change anything, precede those of every variant.
+func Combine(ctx context.Context, mainPackage string, variants map[string][]Edit, baseEdits ...Edit) (*Combination, error) {
 	moduleRoot, err := FindModuleRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sources, err := ApplyEdits(moduleRoot, baseEdits)
 	if err != nil {
 		return nil, err
 	}
 	c, all := &Combination{numbers: map[string]int{}}, insertions{}
 	for index, name := range slices.Sorted(maps.Keys(variants)) {
-		found, err := findInsertions(moduleRoot, variants[name], index+1)
+		found, err := findInsertions(moduleRoot, sources, variants[name], index+1)
 		if err != nil {
 			return nil, fmt.Errorf("variant %s: %w", name, err)
 		}
@@ -118,9 +127,8 @@ func Combine(ctx context.Context, mainPackage string, variants map[string][]Edit
 			}
 		}
 	}
-	sources := map[string]string{}
 	for path, texts := range all {
-		source, err := os.ReadFile(path)
+		source, err := readSource(sources, path)
 		if err != nil {
 			return nil, err
 		}
@@ -129,9 +137,9 @@ func Combine(ctx context.Context, mainPackage string, variants map[string][]Edit
 			return nil, err
 		}
 		for _, offset := range slices.Backward(slices.Sorted(maps.Keys(texts))) {
-			source = slices.Insert(source, offset, []byte(texts[offset])...)
+			source = source[:offset] + texts[offset] + source[offset:]
 		}
-		sources[path] = string(source)
+		sources[path] = source
 		sources[filepath.Join(filepath.Dir(path), "variant_selector.go")] = fmt.Sprintf("package %s\n\nvar variantSelector = %q\n", parsed.Name, fmt.Sprintf(selectorFormat, 0))
 	}
 	directory, err := os.MkdirTemp("", "crashcut-combination-")

@@ -90,22 +90,33 @@ func FindModuleRoot(ctx context.Context) (string, error) {
 
 // ApplyEdits makes the edits in order, and returns the new content of each file by absolute path.
 func ApplyEdits(moduleRoot string, edits []Edit) (map[string]string, error) {
-	sources := map[string]string{}
+	return applyEditsTo(map[string]string{}, moduleRoot, edits)
+}
+
+// applyEditsTo changes and returns sources, which has the results of earlier edits.
+func applyEditsTo(sources map[string]string, moduleRoot string, edits []Edit) (_ map[string]string, err error) {
 	for _, edit := range edits {
 		path := filepath.Join(moduleRoot, edit.File)
-		if _, isRead := sources[path]; !isRead && !edit.IsNewFile {
-			content, err := os.ReadFile(path)
-			if err != nil {
+		source := sources[path]
+		if !edit.IsNewFile {
+			if source, err = readSource(sources, path); err != nil {
 				return nil, err
 			}
-			sources[path] = string(content)
 		}
-		var err error
-		if sources[path], err = edit.Apply(sources[path]); err != nil {
+		if sources[path], err = edit.Apply(source); err != nil {
 			return nil, err
 		}
 	}
 	return sources, nil
+}
+
+// readSource returns the content of path in sources, or else on disk.
+func readSource(sources map[string]string, path string) (string, error) {
+	if source, isEdited := sources[path]; isEdited {
+		return source, nil
+	}
+	content, err := os.ReadFile(path)
+	return string(content), err
 }
 
 // WriteFile writes the edited sources to directory, and returns the path of the file that the
@@ -148,6 +159,13 @@ func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath str
 	return buildSources(ctx, moduleRoot, mainPackage, sources, outputPath)
 }
 
+// quickBuildFlags halve the time of a build; see journal/test-time.md. Call sites need no debug information. Every edit
+// of stripefs recompiles its importers, which take most of that time if calls are inlined.
+var quickBuildFlags = []string{
+	"-ldflags=-s -w", "-toolexec=env GOGC=off GOMEMLIMIT=1GiB",
+	"-gcflags=./stripefs/oracle=-dwarf=false -l", "-gcflags=./stripefs/workload=-dwarf=false -l",
+}
+
 // buildSources replaces or adds the files in sources, whose keys are absolute paths.
 func buildSources(ctx context.Context, moduleRoot, mainPackage string, sources map[string]string, outputPath string) error {
 	outputPath, err := filepath.Abs(outputPath)
@@ -163,8 +181,8 @@ func buildSources(ctx context.Context, moduleRoot, mainPackage string, sources m
 	if err != nil {
 		return err
 	}
-	// Debug information is most of the time of a link, and call sites do not need it.
-	flags, subcommand := []string{"-overlay", overlayPath, "-buildvcs=false", "-ldflags=-s -w", "-o", outputPath}, []string{"build"}
+	flags := slices.Concat(quickBuildFlags, []string{"-overlay", overlayPath, "-buildvcs=false", "-o", outputPath})
+	subcommand := []string{"build"}
 	mainPackage, isTest := strings.CutSuffix(mainPackage, ".test")
 	if isTest {
 		subcommand = []string{"test", "-c", "-vet=off"}
