@@ -154,6 +154,7 @@ func (f *optionFlags) addFlags(command *cobra.Command) {
 	_ = command.RegisterFlagCompletionFunc("contract", completeContracts) // It fails only for a missing flag.
 	flags.StringVar(&f.Faults, "faults", "", faultsUsage+" (default: all in a suite, otherwise none)")
 	f.addBudgetFlags(command)
+	addDeclarationFlags(command, &f.Declarations)
 	flags.BoolVar(&f.SkipFixTests, "skip-fix-tests", false, "print untested fixes instead of evaluating the changed workloads")
 	flags.BoolVar(&f.DisableSharedTable, "disable-shared-table", false, "do not share image verdicts between work units; only for measurements")
 }

@@ -31,11 +31,12 @@ exit status 0 passes. A FILE that ends in .star is a script whose check reads /N
 var tracerEngineEntry = sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}
 
 // checkerFlags are the flags of the commands that write a trace with a checker.
-type checkerFlags struct{ checkerPath, outputPath string }
+type checkerFlags struct{ checkerPath, outputPath, declarations string }
 
 func (f *checkerFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.checkerPath, "checker", "", "the executable or .star `FILE` that judges an image")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the trace to `FILE`, which must end in .trace")
+	addDeclarationFlags(command, &f.declarations)
 	cobra.CheckErr(command.MarkFlagRequired("checker"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 }
@@ -123,6 +124,9 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	added, err := readChecker(command.Context(), f.checkerPath)
 	if err != nil {
 		return err
+	}
+	if f.declarations != "" && added.source.Main == "" {
+		added.source.Files[readset.DeclarationsFile] = []byte(f.declarations)
 	}
 	executions, err := produce()
 	if err != nil {

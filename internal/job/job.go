@@ -60,6 +60,8 @@ type Options struct {
 	SuiteStorageModel  string `json:"suite_storage_model,omitempty"`
 	// Faults is the value of --faults.
 	Faults string `json:"faults,omitempty"`
+	// Declarations encodes the values of --checksummed and --append-only.
+	Declarations string `json:"declarations,omitempty"`
 	// RunBudget limits the runs of one task in the class engine.
 	RunBudget int64 `json:"run_budget,omitempty"`
 	// TallyBudget limits the work that splits the total into passed and failed.

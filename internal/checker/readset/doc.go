@@ -12,6 +12,10 @@
 // The level of a region is the least number of micro-operations that one of its pairs has lost. Regions run in the order
 // of their levels. If the budget cannot cover them, probes come first: they crash at and lose each kind of call, wherever it occurs.
 //
+// A declaration replaces the dependencies on a file by conditions: formulas that say which of its versions the file has. They divide
+// regions as nodes do, and the solver finds the pair of a region that has some. All torn contents then share a class, which
+// is an assumption. So only a passing run gets such a class, further pairs of it are tested, and a failing one refutes it.
+//
 // Runs happen in rounds, whose contents depend only on the results of earlier rounds. Measured times decide only how
 // a round is divided into work units.
 package readset

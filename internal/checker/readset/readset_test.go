@@ -43,11 +43,14 @@ func newEnvironment(t *testing.T) *execution.Environment {
 
 // runSearch searches to the end, and stores and loads the search after each round.
 func runSearch(t *testing.T, g *persistence.Graph, runBudget int64) *Search {
-	spec := job.Spec{Options: job.Options{RunBudget: runBudget, DisableSharedTable: true}}
+	return runSearchWithSpec(t, g, job.Spec{Options: job.Options{RunBudget: runBudget, DisableSharedTable: true}})
+}
+
+func runSearchWithSpec(t *testing.T, g *persistence.Graph, spec job.Spec) *Search {
 	runner := NewRunner(g, image.NewBuilder(g), spec, newEnvironment(t))
 	defer runner.Close()
 	for search := new(Search); ; {
-		if search.PlanRound(g, spec.Options); len(search.Round) == 0 {
+		if search.PlanRound(g, spec); len(search.Round) == 0 {
 			return search
 		}
 		search.AddRuns(testutil.RequireValue(runner.RunRequests(t.Context(), search, 0, len(search.Round), time.Now().Add(time.Hour)))(t))

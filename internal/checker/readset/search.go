@@ -1,24 +1,11 @@
 package readset
 
 import (
-	"cmp"
-	"fmt"
-	"math/bits"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
-	"lakemoor.example/crashcut/internal/result/report"
-	"lakemoor.example/crashcut/sdk/task"
-)
-
-// The default budgets, in the unit of Run.Cost.
-const (
-	// completeBudget is spent only on a search that may finish within it, and sampleBudget on any other.
-	completeBudget = 200_000
-	sampleBudget   = 4_000
 )
 
 const (
@@ -38,11 +25,14 @@ const (
 // Request selects the pair of one run.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
-	// Parent indexes Search.Runs, and Split the Splits of that run.
+	// Parent indexes Search.Runs, and Split the Levels of that run, or with IsTest its Tests.
 	Parent, Split int32
+	IsTest        bool
 	// Probe, if not nil, replaces the region.
 	Probe *Probe
 }
+
+func (r Request) isRegion() bool { return r.Probe == nil && !r.IsTest }
 
 // Run is the result of one run of the checker.
 type Run struct {
@@ -52,11 +42,23 @@ type Run struct {
 	Damage string
 	// HasNoFiles is whether the checker could not run, because the recovery or a read of the file system has no result.
 	HasNoFiles bool
-	// In and Out are the class, without the nodes that others imply.
-	In, Out []persistence.Node
-	// Splits are the nodes that divide the rest of the region, and Levels the level of each part.
-	Splits []persistence.Node
-	Levels []uint8
+	// HasNoClass is set if the region is empty, or the class would rest on a declaration without having tests.
+	HasNoClass bool
+	// IsUndecided is set with HasNoClass if the region may have pairs, although the solver has found none.
+	IsUndecided bool
+	// In, Out and Conditions are the class, without the nodes that others imply.
+	In, Out    []persistence.Node
+	Conditions []Condition
+	// Declarations has that of each torn file, on which the class rests. Tests are pairs of such a class.
+	Declarations []Declaration
+	Tests        []Test
+	// The rest of the region is divided by the nodes in Splits, which the pair has, by those in OutSplits, which it lacks, and then by
+	// ConditionSplits. Levels has the level of each part.
+	Splits, OutSplits []persistence.Node
+	ConditionSplits   []Condition
+	Levels            []uint8
+	// WidthAfterLoss is the result of measureWidthAfterLoss.
+	WidthAfterLoss int
 	// Cost is 1, plus an amount for the size of the read set.
 	Cost int64
 }
@@ -69,13 +71,18 @@ type Search struct {
 	// TakenCounts is the number of regions of each level, and ProbeCount that of the probes, that rounds have taken.
 	TakenCounts [maxLevel + 1]int
 	ProbeCount  int
+	// TestCount is 0 until the tests of the declarations have been taken.
+	TestCount int
+	// ProbedWidth is the width of the class for which the last takeWidthProbe ran.
+	ProbedWidth int
 
 	// The other fields summarize the first indexedCount runs.
 	indexedCount          int
 	regionCounts          [maxLevel + 1]int
 	regionCost, probeCost int64
-	// maxWidth is the largest number of independent nodes in a class.
-	maxWidth int
+	// maxWidth is the largest number of independent nodes in a class, and widestIndex the first run that has it.
+	maxWidth, widestIndex int
+	maxWidthAfterLoss     int
 	// cursors hold the position of the next region of each level.
 	cursors [maxLevel + 1]cursor
 	probes  []Probe
@@ -88,11 +95,16 @@ type cursor struct {
 }
 
 func (s *Search) indexRuns() {
-	for _, run := range s.Runs[s.indexedCount:] {
+	for offset, run := range s.Runs[s.indexedCount:] {
 		for _, level := range run.Levels {
 			s.regionCounts[level]++
 		}
-		if s.maxWidth = max(s.maxWidth, len(run.In)); run.Request.Probe == nil {
+		if len(run.In) > s.maxWidth {
+			s.maxWidth = len(run.In)
+			s.widestIndex = s.indexedCount + offset
+		}
+		s.maxWidthAfterLoss = max(s.maxWidthAfterLoss, run.WidthAfterLoss)
+		if run.Request.isRegion() {
 			s.regionCost += run.Cost
 		} else {
 			s.probeCost += run.Cost
@@ -111,9 +123,13 @@ func (s *Search) findOpenLevel() (lowestLevel, openCount int) {
 	return lowestLevel, openCount
 }
 
-func getBudgets(options job.Options) (complete, sample int64) {
-	requested := cmp.Or(options.RunBudget, options.StateBudget)
-	return cmp.Or(requested, completeBudget), cmp.Or(requested, sampleBudget)
+// findIncompleteLevel returns the lowest level that may have a pair outside all classes.
+func (s *Search) findIncompleteLevel() (lowestLevel int, isComplete bool) {
+	if slices.ContainsFunc(s.Runs, func(run Run) bool { return run.IsUndecided }) {
+		return 0, false
+	}
+	lowestLevel, openCount := s.findOpenLevel()
+	return lowestLevel, openCount == 0
 }
 
 // AddRuns adds the results of the leading requests of s.Round.
@@ -153,8 +169,13 @@ func (s *Search) hasFailure() bool {
 	return slices.ContainsFunc(s.Runs, func(run Run) bool { return run.Damage != "" })
 }
 
+// HasDeclarations reports whether a class of s rests on a declaration.
+func (s *Search) HasDeclarations() bool {
+	return slices.ContainsFunc(s.Runs, func(run Run) bool { return len(run.Declarations) > 0 })
+}
+
 // PlanRound fills s.Round if it is empty. It stays empty if the search has ended.
-func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {
+func (s *Search) PlanRound(g *persistence.Graph, spec job.Spec) {
 	if len(s.Round) > 0 {
 		return
 	}
@@ -164,24 +185,30 @@ func (s *Search) PlanRound(g *persistence.Graph, options job.Options) {
 	}
 	s.indexRuns()
 	level, openCount := s.findOpenLevel()
+	meanCost := (s.regionCost + s.probeCost) / int64(len(s.Runs))
 	if openCount == 0 {
+		if s.TestCount == 0 {
+			s.takeTests(spec, meanCost)
+		}
 		return
 	}
-	budget, sample := getBudgets(options)
-	meanCost := (s.regionCost + s.probeCost) / int64(len(s.Runs))
+	budgets := s.getBudgets(spec)
 	roundLength := max(minRoundLength, len(s.Runs))
 	if !s.hasFailure() {
 		roundLength = max(minEarlyRoundLength, len(s.Runs))
 	}
-	// Each open region needs a run, and w independent nodes usually make 2^w classes.
-	if s.regionCost+int64(openCount)*meanCost > budget || s.maxWidth >= bits.Len64(uint64(budget)) {
-		budget = sample / 2
-		s.takeProbes(g, min(roundLength, int((budget-s.probeCost)/meanCost)))
-	} else if s.isLong(openCount) && (s.ProbeCount == 0 || !s.hasFailure() && s.probeCost < earlyProbeBudget) {
+	regionBudget := budgets.complete
+	switch {
+	case s.regionCost+s.estimateRunCount(openCount)*meanCost > budgets.complete:
+		regionBudget = budgets.sample - budgets.probes
+		s.takeProbes(g, min(roundLength, int((budgets.probes-s.probeCost)/meanCost)))
+	case s.maxWidth >= max(minLongWidth, 2*s.ProbedWidth):
+		s.takeWidthProbe(g)
+	case s.isLong(openCount) && (s.ProbeCount == 0 || !s.hasFailure() && s.probeCost < earlyProbeBudget):
 		s.takeProbes(g, minEarlyRoundLength)
 	}
-	if len(s.Round) == 0 && s.regionCost < budget {
-		limit := min(roundLength, int((budget-s.regionCost+meanCost-1)/meanCost))
+	if len(s.Round) == 0 && s.regionCost < regionBudget {
+		limit := min(roundLength, int((regionBudget-s.regionCost+meanCost-1)/meanCost))
 		s.takeRegions(level, min(limit, s.regionCounts[level]-s.TakenCounts[level]))
 	}
 }
@@ -223,7 +250,15 @@ func (s *Search) isKnown(pair persistence.Set) bool {
 	return false
 }
 
+func (r *Run) getClass() constraints {
+	return constraints{guard.Cube{In: r.In, Out: r.Out}, r.Conditions}
+}
+
+// containsPair is false for a class with conditions.
 func (r *Run) containsPair(pair persistence.Set) bool {
+	if r.HasNoClass || len(r.Conditions) > 0 {
+		return false
+	}
 	for _, node := range r.Out {
 		if pair.Contains(node) {
 			return false
@@ -235,57 +270,4 @@ func (r *Run) containsPair(pair persistence.Set) bool {
 		}
 	}
 	return true
-}
-
-// sampledPathCount is the number of classes that the audit may choose from.
-const sampledPathCount = 32
-
-// GetClasses returns the result of a search that has ended.
-func (s *Search) GetClasses(table *guard.Table, options job.Options) explore.Result {
-	s.indexRuns()
-	var result explore.Result
-	classes := make([]guard.Guard, len(s.Runs))
-	level, openCount := s.findOpenLevel()
-	for index, run := range s.Runs {
-		if openCount == 0 && run.Request.Probe != nil {
-			continue // The regions cover it.
-		}
-		literals := make([]guard.Guard, 0, len(run.In)+len(run.Out))
-		for _, node := range run.In {
-			literals = append(literals, table.NewLiteral(node))
-		}
-		for _, node := range run.Out {
-			literals = append(literals, table.NewLiteral(node).Not())
-		}
-		if classes[index] = table.And(literals...); run.Damage != "" {
-			// The replay of a witness supplies the checker's message.
-			failure := &task.Failure{Layer: task.Application, Damage: run.Damage, Message: run.Damage}
-			result.Leaves = append(result.Leaves, explore.Leaf{Guard: classes[index], Failure: failure})
-		}
-		if run.HasNoFiles { // A failure of the file system takes precedence over this limit.
-			limit := &task.LimitError{Reason: "the recovered files could not be read", Source: "the target"}
-			result.Leaves = append(result.Leaves, explore.Leaf{Guard: classes[index], Limit: limit})
-		}
-		if index%(len(s.Runs)/sampledPathCount+1) == 0 {
-			result.SampledPaths = append(result.SampledPaths, classes[index])
-		}
-	}
-	if openCount == 0 {
-		return result
-	}
-	_, budget := getBudgets(options)
-	limit := &task.LimitError{Reason: BudgetReason, Source: fmt.Sprint("--run-budget ", budget)}
-	result.Leaves = append(result.Leaves, explore.Leaf{Guard: table.Or(classes...).Not(), Limit: limit})
-	result.Coverage = []task.Coverage{describeLevel(level - 1)}
-	return result
-}
-
-// BudgetReason is why the states outside all classes are unexplorable.
-const BudgetReason = "the checker reads too much unsynced data to run on every combination"
-
-func describeLevel(level int) task.Coverage {
-	return task.Coverage{
-		Kind: string(report.SearchLevel), Level: level, HasLevel: true,
-		Text: "the checker has evaluated",
-	}
 }

@@ -139,7 +139,9 @@ func (v *View) addAccess(access image.Access, sizes map[*Node]*Case) {
 		if directory := v.byPath[path.Dir(access.Path)]; directory != nil {
 			v.addExactValue(directory.Entries[path.Base(access.Path)])
 		}
-	case node == nil || access.Kind == image.AttributeAccess:
+	case node == nil || access.Kind == image.AttributeAccess || access.Kind == image.LinkCountAccess:
+	case access.Kind == image.BytesAccess:
+		v.addRange(node, access.Offset, min(access.Offset+access.Length, v.findCase(node.Size).Number))
 	case node.IsDirectory:
 		for _, name := range slices.Sorted(maps.Keys(node.Entries)) {
 			// The link count of a directory reveals only its subdirectories.

@@ -215,7 +215,7 @@ func (c *checkerUnit) continueSearch() (job.Result, error) {
 		if part, damageCount := c.Search.SelectEarlyFailures(c.PublishedDamageCount + 1); damageCount > c.PublishedDamageCount {
 			return c.publishEarlyFindings(part, damageCount)
 		}
-		if c.Search.PlanRound(c.graph, c.spec.Options); len(c.Search.Round) == 0 {
+		if c.Search.PlanRound(c.graph, c.spec); len(c.Search.Round) == 0 {
 			return c.explainSearch()
 		}
 		// A unit spends at most a fifth of its time on starting the checker.
@@ -261,7 +261,7 @@ func (c *checkerUnit) publishEarlyFindings(part *readset.Search, damageCount int
 	for _, explored := range c.Shards {
 		explorations = append(explorations, explored.Exploration)
 	}
-	classes, err := explore.ImportShards(table, append(explorations, part.GetClasses(table, c.spec.Options).Export(table))...)
+	classes, err := explore.ImportShards(table, append(explorations, c.runner.GetClasses(part, table, nil).Export(table))...)
 	if err != nil {
 		return job.Result{}, &protocol.TargetError{Message: err.Error()}
 	}
@@ -288,7 +288,7 @@ func (c *checkerUnit) publishEarlyFindings(part *readset.Search, damageCount int
 // unit that reaches its deadline stores its replays, and the next one repeats it up to that point without any.
 func (c *checkerUnit) explainSearch() (job.Result, error) {
 	table := guard.NewTable(c.graph)
-	classes := c.Search.GetClasses(table, c.spec.Options)
+	classes := c.runner.GetClasses(&c.Search, table, nil)
 	pairs := explain.SelectSamples(table, classes, explain.SamplePlan{Budget: audit.GetBudget(c.spec.Execution)})
 	shards := slices.Clone(c.Shards)
 	for index := range shards {
@@ -303,6 +303,10 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 	samples, err := c.replayCheckerSamples(pairs)
 	var result job.Result
 	if err == nil {
+		// A failing sample can refute a declaration.
+		if failingPairs := listFailingPairs(samples); len(failingPairs) > 0 && c.Search.HasDeclarations() {
+			classes = c.runner.GetClasses(&c.Search, table, failingPairs)
+		}
 		result, err = c.joinShards(append(shards, shardResult{Exploration: classes.Export(table), Samples: samples}), c.Precount)
 	}
 	if errors.Is(err, errUnitDeadline) {
@@ -315,6 +319,15 @@ func (c *checkerUnit) explainSearch() (job.Result, error) {
 	coverage, err := c.runner.DescribeWidestRead(c.ctx, &c.Search)
 	c.summary.AddCoverage(coverage...)
 	return result, err
+}
+
+func listFailingPairs(samples []sample) (pairs []persistence.Set) {
+	for _, s := range samples {
+		if len(s.Verdict.Failures) > 0 && s.Verdict.Failures[0].Layer == task.Application {
+			pairs = append(pairs, s.Pair)
+		}
+	}
+	return pairs
 }
 
 // replayCheckerSamples replays each of pairs. Only those of the first execution test the observer, which is the same in all others.

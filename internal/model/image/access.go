@@ -29,6 +29,9 @@ const (
 	ContentAccess
 	// TreeAccess reveals everything at and below the path.
 	TreeAccess
+	// BytesAccess and LinkCountAccess are a ContentAccess and a StatusAccess to a file, without its size. No observer reports them.
+	BytesAccess
+	LinkCountAccess
 )
 
 // WholeLength is the length of a ContentAccess that reaches the end of any file.
@@ -188,7 +191,12 @@ func (f *dependencyFinder) addAccess(id persistence.Inode, access Access) {
 		for index := range int32(len(initial.attributes)) {
 			f.addAttribute(location{id, persistence.SetAttribute, index})
 		}
+	case LinkCountAccess:
+		f.addLinkCount(id)
 	case ContentAccess:
+		f.addSize(id, access.Offset+access.Length)
+		fallthrough
+	case BytesAccess:
 		f.addContent(id, access.Offset, access.Offset+access.Length)
 	case TreeAccess:
 		for _, kind := range []AccessKind{ListingAccess, AttributeAccess, ContentAccess} {
@@ -287,7 +295,6 @@ func (f *dependencyFinder) addSize(id persistence.Inode, limit int64) {
 // addContent decides the bytes of a file from start to end.
 func (f *dependencyFinder) addContent(id persistence.Inode, start, end int64) {
 	h := &f.histories[id]
-	f.addSize(id, end)
 	end = min(end, f.inodes[id].size)
 	discards := f.locations.positions[location{inode: id, kind: persistence.ZeroFrom}]
 	first, _ := h.initial.sectors.findKey(start - start%h.sectorSize)

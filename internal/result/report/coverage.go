@@ -27,6 +27,10 @@ const (
 	HidingFindings CoverageKind = "hiding_findings"
 	// CheckerFiles lists in Items, as NAME@HASH, the files other than installed software that a checker program has opened or looked up.
 	CheckerFiles CoverageKind = "checker_files"
+	// DeclaredFiles lists in Items the flags, such as --checksummed, on which the verdict rests. Count is the states that have tested them.
+	DeclaredFiles CoverageKind = "declared_files"
+	// SuggestedDeclaration lists in Items such flags for the files that have kept a job from its verdict.
+	SuggestedDeclaration CoverageKind = "suggested_declaration"
 	// OtherBuild has in Items the hash of the build that recorded the trace, if that is not the job's target.
 	OtherBuild CoverageKind = "other_build"
 	// Suite describes the generated workloads that a job belongs to.
