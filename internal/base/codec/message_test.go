@@ -57,9 +57,8 @@ func TestMessageCoderAgreesWithTheLibrary(t *testing.T) {
 }
 
 func TestTypesWithOptionsHaveNoLayout(t *testing.T) {
-	type recursive struct{ Children []recursive }
 	for _, pointer := range []any{
-		&struct{ Time time.Time }{}, &struct{ plainEntry }{}, &recursive{}, &struct{ Values map[int]int }{},
+		&struct{ Time time.Time }{}, &struct{ plainEntry }{}, &struct{ Values map[int]int }{},
 		&struct {
 			Name string `json:"name,omitempty"`
 		}{},
@@ -67,6 +66,17 @@ func TestTypesWithOptionsHaveNoLayout(t *testing.T) {
 		if getLayout(reflect.ValueOf(pointer)) != nil {
 			t.Errorf("%T has a layout", pointer)
 		}
+	}
+}
+
+func TestLibraryCodesWhatLiesBelowTheDepthOfALayout(t *testing.T) {
+	type recursive struct{ Children []recursive }
+	for value, depth := new(recursive), 0; depth < 12; depth++ {
+		data, decoded := requireValue(MarshalMessage(value)), new(recursive)
+		if err := UnmarshalMessage(data, decoded); err != nil || !bytes.Equal(data, MustMarshal(value)) || !reflect.DeepEqual(decoded, value) {
+			t.Fatalf("depth %d: the encoding %x gives %+v and %v, expected the library's results", depth, data, decoded, err)
+		}
+		value = &recursive{[]recursive{*value}}
 	}
 }
 
