@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // sampleLength is the number of bytes at each end of a payload that its payloadKey depends on. Shorter payloads are not shared.
@@ -51,7 +52,7 @@ func (p payloadPool) sharePayload(data []byte, isMutable bool) []byte {
 		}
 	}
 	if isMutable {
-		data = bytes.Clone(data)
+		data = pattern.CloneBytes(data)
 	}
 	if isShared && len(p[key]) < maxCandidateCount {
 		p[key] = append(p[key], data)

@@ -11,8 +11,6 @@ import (
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
-
-	"lakemoor.example/crashcut/internal/base/heap"
 )
 
 // WordSize is the number of bytes that one counter value yields.
@@ -30,20 +28,6 @@ func Generate(label string, length int) []byte {
 	data := make([]byte, length)
 	Fill(data, xxh3.HashString(label))
 	return data
-}
-
-// streams is indexed by the first counter.
-var streams heap.WeakCache[uint64]
-
-// GetStream returns length immutable bytes of the stream, starting at the word of counter. It does not generate
-// those that are still in memory.
-func GetStream(counter uint64, length int) []byte {
-	return streams.GetBytes(counter, length, func() []byte {
-		data := heap.AllocateUninitialized(length)
-		heap.AdviseHugePages(data)
-		Fill(data, counter)
-		return data
-	})
 }
 
 // Cache maps a counter to a slice of the stream that starts there. The slices are immutable.
@@ -147,22 +131,36 @@ func FindRun(data []byte) (run Run, isFound bool) {
 
 // FindPrefixRun returns the maximal run at the start of data, if that has at least three words.
 func FindPrefixRun(data []byte) (run Run, isFound bool) {
-	run, isFound = FindRun(data[:min(len(data), 3*WordSize)])
-	if !isFound || run.Offset > 0 {
+	start, isFound := locateStart(data)
+	if !isFound {
 		return Run{}, false
 	}
-	start := (WordSize - run.Skip) % WordSize
-	return extendRun(data, start, run.Counter+uint64(min(run.Skip, 1))), true
+	return extendPrefixRun(data, start), true
+}
+
+// locateStart is FindPrefixRun for the first three words of data.
+func locateStart(data []byte) (start Run, isFound bool) {
+	start, isFound = FindRun(data[:min(len(data), 3*WordSize)])
+	return start, isFound && start.Offset == 0
+}
+
+// extendPrefixRun returns the maximal run that begins with start, a result of locateStart.
+func extendPrefixRun(data []byte, start Run) Run {
+	return extendRun(data, (WordSize-start.Skip)%WordSize, start.Counter+uint64(min(start.Skip, 1)))
 }
 
 // extendRun returns the maximal run around the word of counter, which is at data[start:].
 func extendRun(data []byte, start int, counter uint64) Run {
 	end, next := start, counter
-	var block [1024]byte
-	for ; end+len(block) <= len(data); end, next = end+len(block), next+uint64(len(block)/WordSize) {
-		if Fill(block[:], next); !bytes.HasPrefix(data[end:], block[:]) {
+	const blockLength = 1024
+	for end+blockLength <= len(data) {
+		var block [blockLength]byte
+		Fill(block[:], next)
+		if !bytes.HasPrefix(data[end:], block[:]) {
 			break
 		}
+		end += blockLength
+		next += blockLength / WordSize
 	}
 	for end+WordSize <= len(data) && binary.LittleEndian.Uint64(data[end:]) == computeWord(next) {
 		end += WordSize

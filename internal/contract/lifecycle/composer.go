@@ -29,7 +29,7 @@ func (s *secondTrace) composeTrace() *trace.Trace {
 		case isVolatile[server]:
 			c.copyServerEvents(first, s.firstCrash, int32(server))
 		default:
-			t.Setup = crashed.AppendSetup(t.Setup, server, image.NewAllocationTest(first, s.firstCrash, int32(server)))
+			t.Setup = crashed.AppendJoinedSetup(t.Setup, server, image.NewAllocationTest(first, s.firstCrash, int32(server)))
 		}
 	}
 	recoverSite := recorder.GetFunctionSite(task.Program.Recover)

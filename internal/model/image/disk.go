@@ -7,6 +7,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/pattern"
 )
 
 // memoryDisk is a copy-on-write disk.Disk over the inodes of a Builder.
@@ -107,6 +108,9 @@ func (d *memoryDisk) openRange(operation, path string, offset int64, length int)
 }
 
 func (d *memoryDisk) WriteAt(path string, data []byte, offset int64) error {
+	if int64(len(data)) >= d.sectorSize {
+		return d.WriteImmutableAt(path, pattern.CloneBytes(data), offset)
+	}
 	id, err := d.openRange("write", path, offset, len(data))
 	if err == nil {
 		d.getWritableInode(id).writeData(data, offset, d.sectorSize)

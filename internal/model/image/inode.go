@@ -76,6 +76,9 @@ type sector struct {
 
 // TrimZeros returns data without its trailing zeros.
 func TrimZeros(data []byte) []byte {
+	if len(data) > 0 && data[len(data)-1] != 0 {
+		return data
+	}
 	const blockLength = 64
 	for len(data) >= blockLength && [blockLength]byte(data[len(data)-blockLength:]) == [blockLength]byte{} {
 		data = data[:len(data)-blockLength]
@@ -171,14 +174,33 @@ func (n *inode) writeData(data []byte, offset, sectorSize int64) {
 
 // shareData is writeData, but the sectors that data covers completely alias it.
 func (n *inode) shareData(data []byte, offset, sectorSize int64) {
-	for len(data) > 0 {
-		length := min(int64(len(data)), sectorSize-offset%sectorSize)
-		if length < sectorSize {
-			n.writeData(data[:length], offset, sectorSize)
-		} else {
-			n.sectors.setValue(offset, newSector(data[:length]))
-		}
-		data, offset = data[length:], offset+length
+	headLength := min(int64(len(data)), (sectorSize-offset%sectorSize)%sectorSize)
+	n.writeData(data[:headLength], offset, sectorSize)
+	data = data[headLength:]
+	offset += headLength
+	if count := int64(len(data)) / sectorSize; count > 0 {
+		n.replaceSectors(data[:count*sectorSize], offset, sectorSize)
+		data = data[count*sectorSize:]
+		offset += count * sectorSize
 		n.size = max(n.size, offset)
 	}
+	n.writeData(data, offset, sectorSize)
+}
+
+// replaceSectors makes the whole sectors from offset on alias data.
+func (n *inode) replaceSectors(data []byte, offset, sectorSize int64) {
+	count := len(data) / int(sectorSize)
+	first, end := n.findSector(offset, sectorSize), n.findSector(offset+int64(len(data)), sectorSize)
+	// The replaced elements are resized to count, and then filled.
+	tailLength := len(n.sectors) - end
+	sectors := slices.Grow(n.sectors, count-(end-first))[:first+count+tailLength]
+	copy(sectors[first+count:], n.sectors[end:])
+	arena, filledEnd := make(sectorArena, 0, count), first
+	for start := int64(0); start < int64(len(data)); start += sectorSize {
+		if content := arena.newSector(data[start : start+sectorSize]); content != nil {
+			sectors[filledEnd] = keyValue[int64, *sector]{offset + start, content}
+			filledEnd++
+		}
+	}
+	n.sectors = slices.Delete(sectors, filledEnd, first+count)
 }

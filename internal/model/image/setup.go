@@ -18,7 +18,7 @@ func (i *Image) GetServerName(server int) string { return i.disks[server].name }
 
 // AppendSetup appends the disk calls that build the current content of a server's disk from an empty
 // one. They share their data with the image. An image does not tell written zeros from holes;
-// isAllocated, unless nil, selects the sectors of zeros that the calls write.
+// isAllocated, unless nil, selects the sectors of zeros that the calls write. Each write has one sector.
 func (i *Image) AppendSetup(events []trace.Event, server int, isAllocated func(persistence.Inode, int64) bool) []trace.Event {
 	// A caller appends every server, so the first call makes room for all.
 	const eventsPerInode = 4
@@ -27,8 +27,17 @@ func (i *Image) AppendSetup(events []trace.Event, server int, isAllocated func(p
 		eventCount += len(n.sectors) + eventsPerInode*len(n.entries)
 	}
 	events = slices.Grow(events, max(0, eventCount-len(events)))
-	w := setupWriter{disk: &i.disks[server], server: int32(server), events: events, firstPaths: map[persistence.Inode]string{}}
-	w.isAllocated = isAllocated
+	return i.writeSetup(setupWriter{server: int32(server), isAllocated: isAllocated, events: events})
+}
+
+// AppendJoinedSetup is AppendSetup with one write for consecutive sectors that are adjacent in memory.
+func (i *Image) AppendJoinedSetup(events []trace.Event, server int, isAllocated func(persistence.Inode, int64) bool) []trace.Event {
+	return i.writeSetup(setupWriter{server: int32(server), isAllocated: isAllocated, joinsSectors: true, events: events})
+}
+
+func (i *Image) writeSetup(w setupWriter) []trace.Event {
+	w.disk = &i.disks[w.server]
+	w.firstPaths = map[persistence.Inode]string{}
 	w.addContent("/", w.disk.root)
 	return w.events
 }
@@ -68,11 +77,12 @@ func NewAllocationTest(graph *persistence.Graph, crash persistence.Set, server i
 }
 
 type setupWriter struct {
-	disk        *memoryDisk
-	server      int32
-	isAllocated func(persistence.Inode, int64) bool
-	events      []trace.Event
-	firstPaths  map[persistence.Inode]string
+	disk         *memoryDisk
+	server       int32
+	isAllocated  func(persistence.Inode, int64) bool
+	joinsSectors bool
+	events       []trace.Event
+	firstPaths   map[persistence.Inode]string
 }
 
 func (w *setupWriter) addEvent(event trace.Event) {
@@ -110,8 +120,12 @@ func (w *setupWriter) addContent(inodePath string, id persistence.Inode) {
 			w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: offset, Data: []byte{0}})
 		}
 	}
-	for _, element := range n.sectors {
-		w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: element.key, Data: element.value.data})
+	for index := 0; index < len(n.sectors); {
+		offset, data := n.sectors[index].key, n.sectors[index].value.data
+		for index++; w.joinsSectors && index < len(n.sectors) && isContinuedBy(data, offset, n.sectors[index]); index++ {
+			data = data[:len(data)+len(n.sectors[index].value.data)]
+		}
+		w.addEvent(trace.Event{Op: trace.Write, Path: inodePath, Offset: offset, Data: slices.Clip(data)})
 	}
 	if n.size > 0 {
 		w.addEvent(trace.Event{Op: trace.Truncate, Path: inodePath, Offset: n.size})
@@ -119,4 +133,10 @@ func (w *setupWriter) addContent(inodePath string, id persistence.Inode) {
 	for _, entry := range n.entries {
 		w.addEntry(path.Join(inodePath, entry.key), entry.value)
 	}
+}
+
+// isContinuedBy reports whether next follows the data at offset, both in the file and in the capacity of data.
+func isContinuedBy(data []byte, offset int64, next keyValue[int64, *sector]) bool {
+	spare := data[len(data):cap(data)]
+	return next.key == offset+int64(len(data)) && len(spare) >= len(next.value.data) && &spare[0] == &next.value.data[0]
 }

@@ -2,6 +2,7 @@ package persistence
 
 import (
 	"bytes"
+	"slices"
 
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -13,8 +14,8 @@ var staleSector = bytes.Repeat([]byte("<STALE DISK DATA"), trace.PageSize/16)
 // cachedFile is a file as a running server sees it.
 type cachedFile struct {
 	size, sectorSize int64
-	// sectors holds content that is padded with zeros, and nil for a hole. Effects
-	// share the slices, so their bytes are immutable, but spare capacity belongs to this map.
+	// sectors holds content that is padded with zeros, and nil for a hole. Effects share the slices, so their bytes are immutable.
+	// The spare capacity of a partial sector belongs to this map. That of a whole one is the rest of its write.
 	sectors sectorMap[[]byte]
 }
 
@@ -25,6 +26,8 @@ func (f *cachedFile) writeSector(offset int64, start int, data []byte) []byte {
 	slot := f.sectors.getSlot(offset / f.sectorSize)
 	content, end := *slot, start+len(data)
 	switch {
+	case int64(len(data)) == f.sectorSize:
+		content = data
 	case start == 0 && end >= len(content):
 		content = data[:end:end]
 	case start == len(content):
@@ -36,7 +39,15 @@ func (f *cachedFile) writeSector(offset int64, start int, data []byte) []byte {
 		copy(content[start:], data)
 	}
 	*slot = content
-	return content[:len(content):len(content)]
+	return f.exportSector(content)
+}
+
+// exportSector removes the capacity that a later write could change.
+func (f *cachedFile) exportSector(content []byte) []byte {
+	if int64(len(content)) == f.sectorSize {
+		return content
+	}
+	return slices.Clip(content)
 }
 
 // truncateContent sets the size, and discards all bytes beyond it. It returns the ascending offsets of the
@@ -53,8 +64,7 @@ func (f *cachedFile) truncateContent(size int64) (discarded []int64) {
 
 // getSector returns the content of the sector at offset.
 func (f *cachedFile) getSector(offset int64) []byte {
-	content := f.sectors.getValue(offset / f.sectorSize)
-	return content[:len(content):len(content)]
+	return f.exportSector(f.sectors.getValue(offset / f.sectorSize))
 }
 
 // listSectors returns InodeState.Sectors.

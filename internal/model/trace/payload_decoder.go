@@ -128,10 +128,8 @@ func (d *payloadDecoder) assembleSegments(segments []segment, length int) []byte
 			copy(part, d.getSegment(element))
 			continue
 		}
-		var firstWord [pattern.WordSize]byte
 		counter := d.extents[element.index].counter + uint64(element.offset/pattern.WordSize)
-		pattern.Fill(firstWord[:], counter)
-		pattern.Fill(part[copy(part, firstWord[element.offset%pattern.WordSize:]):], counter+1)
+		pattern.FillUnaligned(part, counter, element.offset%pattern.WordSize)
 	}
 	return payload
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -66,5 +67,5 @@ func appendFields(encoded []byte, texts []string, data []byte, numbers ...int64)
 	for _, number := range numbers {
 		encoded = binary.AppendVarint(encoded, number)
 	}
-	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(data))
+	return binary.LittleEndian.AppendUint64(encoded, pattern.HashBytes(data))
 }
