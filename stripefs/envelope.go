@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"lakemoor.example/crashcut/sdk/payload"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -165,7 +166,7 @@ type responseEnvelope struct {
 func encodeEnvelope(header any, message []byte) []byte {
 	const spareCapacity = 64
 	encoded := encodeValue(header)
-	envelope := append(make([]byte, 0, len(encoded)+len(message)+spareCapacity), envelopePrefix...)
+	envelope := append(payload.AllocateCapacity(len(encoded)+len(message)+spareCapacity), envelopePrefix...)
 	return append(append(binary.AppendUvarint(envelope, uint64(len(encoded))), encoded...), message...)
 }
 

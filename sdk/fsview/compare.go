@@ -4,11 +4,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
-	"strings"
 	"syscall"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/sdk/disk"
 	"lakemoor.example/crashcut/sdk/task"
@@ -118,31 +119,50 @@ func (v View) NewMismatchFailure(damage, name string, offset int64, expected *Bl
 	if !task.IsConcrete(v.Context) {
 		return failure
 	}
-	recovered, err := v.ReadFile(name, offset, int64(len(expected.Data)))
-	if err != nil {
-		return failure
-	}
-	if len(recovered) < len(expected.Data) {
+	isShort := false
+	_ = v.InspectFile(name, offset, int64(len(expected.Data)), func(recovered string) { // After an error, mismatch remains.
+		isShort = len(recovered) < len(expected.Data)
+		if !isShort && recovered != expected.Data {
+			failure.Recovered = describeDifference(recovered, expected.Data, offset)
+		}
+	})
+	if isShort {
 		if size, err := v.GetSize(name); err == nil {
 			failure.Recovered = fmt.Sprintf("a file that ends at offset %d", size)
 		}
-		return failure
-	}
-	start, end := 0, len(recovered)
-	for start < end && recovered[start] == expected.Data[start] {
-		start++
-	}
-	for start < end && recovered[end-1] == expected.Data[end-1] {
-		end--
-	}
-	zeroCount := end - start - len(strings.TrimLeft(recovered[start:end], "\x00"))
-	switch {
-	case zeroCount > 0 && zeroCount >= min(describedByteCount, end-start):
-		failure.Recovered = fmt.Sprintf("%d zero bytes at offset %d", zeroCount, offset+int64(start))
-	case start < end:
-		failure.Recovered = fmt.Sprintf("%s at offset %d", DescribeData(recovered[start:end]), offset+int64(start))
 	}
 	return failure
+}
+
+// describeDifference describes the bytes of recovered from the first to the last that differs. Both texts have one length, and lie at offset.
+func describeDifference(recovered, expected string, offset int64) string {
+	start, end := countCommonPrefix(recovered, expected), len(recovered)
+	for end-start > comparedBlockLength && recovered[end-comparedBlockLength:end] == expected[end-comparedBlockLength:end] {
+		end -= comparedBlockLength
+	}
+	for recovered[end-1] == expected[end-1] {
+		end--
+	}
+	zeros := heap.GetZeros(end - start)
+	zeroCount := countCommonPrefix(recovered[start:end], unsafe.String(&zeros[0], len(zeros)))
+	if zeroCount >= min(describedByteCount, end-start) {
+		return fmt.Sprintf("%d zero bytes at offset %d", zeroCount, offset+int64(start))
+	}
+	return fmt.Sprintf("%s at offset %d", DescribeData(recovered[start:end]), offset+int64(start))
+}
+
+// comparedBlockLength is the number of bytes that a search for a difference skips at a time.
+const comparedBlockLength = 256
+
+// countCommonPrefix requires texts of one length.
+func countCommonPrefix(first, second string) (length int) {
+	for len(first)-length > comparedBlockLength && first[length:][:comparedBlockLength] == second[length:][:comparedBlockLength] {
+		length += comparedBlockLength
+	}
+	for length < len(first) && first[length] == second[length] {
+		length++
+	}
+	return length
 }
 
 // describedByteCount is the number of bytes that a message quotes.

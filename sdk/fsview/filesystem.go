@@ -53,6 +53,12 @@ type FileReader interface {
 	ReadRange(context task.Context, offset, length int64) (string, error)
 }
 
+// RangeInspector is a FileReader that can reuse the memory of a result which is only compared or hashed.
+type RangeInspector interface {
+	// InspectRange passes the result of a successful ReadRange to inspect, which must not retain it.
+	InspectRange(context task.Context, offset, length int64, inspect func(data string)) error
+}
+
 // ProbedReader is a FileReader that knows states of its file in which ReadRange has one result.
 type ProbedReader interface {
 	// FindProbe returns a name for the content of the file if it is in such a state, and otherwise "".

@@ -166,28 +166,39 @@ func (v View) ListDirectory(name string) (names []string, err error) {
 
 // ReadFile returns up to length bytes from offset, or all of them if length is negative. On a whole
 // image, and at a probe of a ProbedReader, it returns the result of FileReader.ReadRange, or a *task.Failure if that contradicts the sectors.
-func (v View) ReadFile(name string, offset, length int64) (string, error) {
-	data, err := v.readFile(name, offset, length)
-	return data, disk.WrapError("read_file", name, err)
+func (v View) ReadFile(name string, offset, length int64) (result string, err error) {
+	err = v.readFile(name, offset, length, receiver{retainsData: true, receive: func(data string) { result = data }})
+	return result, disk.WrapError("read_file", name, err)
 }
 
-func (v View) readFile(name string, offset, length int64) (string, error) {
+// InspectFile passes the result of a successful ReadFile to inspect, which must not retain it.
+func (v View) InspectFile(name string, offset, length int64, inspect func(data string)) error {
+	return disk.WrapError("read_file", name, v.readFile(name, offset, length, receiver{receive: inspect}))
+}
+
+// receiver gets the result of a successful read.
+type receiver struct {
+	retainsData bool
+	receive     func(data string)
+}
+
+func (v View) readFile(name string, offset, length int64, result receiver) error {
 	if offset < 0 {
-		return "", syscall.EINVAL
+		return syscall.EINVAL
 	}
 	node, err := v.ResolveKind(name, disk.File)
 	if err != nil {
-		return "", err
+		return err
 	}
 	file, hasLazyDisks := v.FileSystem.OpenFile(node), task.HasLazyDisks(v.Context)
 	if query, isProbed := v.QueryWrongRead(file, offset, length); isProbed && hasLazyDisks {
 		isWrong, err := v.evaluateQuery(query)
 		if err != nil {
-			return "", err
+			return err
 		}
-		return v.readRange(name, file, offset, length, isWrong == "true")
+		return v.readRange(name, file, offset, length, isWrong == "true", result)
 	}
-	return v.readRange(name, file, offset, length, !hasLazyDisks)
+	return v.readRange(name, file, offset, length, !hasLazyDisks, result)
 }
 
 // QueryWrongRead returns the query whose result is "true" where file is at a probe, and its ReadRange contradicts its sectors.
@@ -200,11 +211,7 @@ func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isP
 	key := formatRangeKey(offset, length, file.Key)
 	comparison := v.newQuery("fsview.probed/"+key, func(inner View) (string, error) {
 		probe, err := inner.Context.Evaluate("fsview.probe/"+file.Key, reader.FindProbe)
-		if probe != "" && err == nil {
-			_, err = inner.readRange("", file, offset, length, true)
-		}
-		failure, isFailure := errors.AsType[*task.Failure](err)
-		return strconv.FormatBool(isFailure && failure.Damage == DamageWrongRead), nil
+		return strconv.FormatBool(probe != "" && err == nil && inner.contradictsSectors(file, offset, length)), nil
 	})
 	return v.newQuery("fsview.wrong/"+key, func(inner View) (string, error) {
 		isWrong, _ := inner.evaluateQuery(comparison) // A limit only ends this additional test.
@@ -212,28 +219,68 @@ func (v View) QueryWrongRead(file *File, offset, length int64) (query Query, isP
 	}), true
 }
 
+// contradictsSectors reports whether FileReader.ReadRange fails or differs from the sectors. It takes one decision for all
+// sectors, where ReadPieces takes one for each, whose cost grows with those before it.
+func (v View) contradictsSectors(file *File, offset, length int64) bool {
+	end, err := v.findReadEnd(file, offset, length)
+	if err != nil || end-offset > MaximumReadLength {
+		return false
+	}
+	var isEqual bool
+	var sectorErr error
+	err = v.readResult(file, offset, length, receiver{receive: func(data string) {
+		isEqual = int64(len(data)) == max(0, end-offset)
+		if isEqual && data != "" {
+			isEqual, sectorErr = file.HoldsData(v.Context, "", offset, data)
+		}
+	}})
+	return sectorErr == nil && (err != nil || !isEqual)
+}
+
 // readRange reads the sectors of file, and if isCompared, compares them with the result of FileReader.ReadRange.
-func (v View) readRange(name string, file *File, offset, length int64, isCompared bool) (string, error) {
+func (v View) readRange(name string, file *File, offset, length int64, isCompared bool, result receiver) error {
 	end, err := v.findReadEnd(file, offset, length)
 	var pieces []string
 	switch {
 	case err != nil:
-		return "", err
+		return err
 	case end-offset > MaximumReadLength:
-		return "", &task.LimitError{Reason: "a read has more than 1 GiB"}
+		return &task.LimitError{Reason: "a read has more than 1 GiB"}
 	case end > offset:
 		pieces, err = file.ReadPieces(v.Context, offset, end)
 	}
-	if err != nil || !isCompared {
-		return strings.Join(pieces, ""), err
+	if err != nil {
+		return err
 	}
-	data, err := file.ReadRange(v.Context, offset, length)
-	if err != nil || !IsConcatenation(data, pieces) {
+	if !isCompared {
+		result.receive(strings.Join(pieces, ""))
+		return nil
+	}
+	isEqual := false
+	err = v.readResult(file, offset, length, receiver{result.retainsData, func(data string) {
+		isEqual = IsConcatenation(data, pieces)
+		if isEqual {
+			result.receive(data)
+		}
+	}})
+	if err != nil || !isEqual {
 		failure := NewWrongReadFailure(name, offset, end-offset)
 		failure.IsSampled = true
-		return "", failure
+		return failure
 	}
-	return data, nil
+	return nil
+}
+
+// readResult passes the result of FileReader.ReadRange to result.
+func (v View) readResult(file *File, offset, length int64, result receiver) error {
+	if inspector, canInspect := file.FileReader.(RangeInspector); canInspect && !result.retainsData {
+		return inspector.InspectRange(v.Context, offset, length, result.receive)
+	}
+	data, err := file.ReadRange(v.Context, offset, length)
+	if err == nil {
+		result.receive(data)
+	}
+	return err
 }
 
 // IsConcatenation reports whether data consists of pieces.

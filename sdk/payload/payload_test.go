@@ -134,3 +134,33 @@ func TestBlobIsNotHashedAgain(t *testing.T) {
 		t.Errorf("the digest is %x, expected the declared %x", actual, declared)
 	}
 }
+
+func TestOverlayAgreesWithCopies(t *testing.T) {
+	const size = 60000
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		file := make([]byte, size)
+		extents := make([]payload.Extent, random.IntN(8))
+		for index := range extents {
+			p, data := generatePayload(random, 1)
+			extents[index] = payload.Extent{Offset: random.IntN(size), Payload: p}
+			copy(file[extents[index].Offset:], data)
+		}
+		start := random.IntN(size)
+		end := start + random.IntN(size-start+1)
+		if !payload.Overlay(start, end, extents).EqualsBytes(file[start:end]) {
+			t.Fatalf("seed %d: the bytes from %d to %d differ from those of the copies", seed, start, end)
+		}
+	}
+}
+
+func TestReusedBufferHasZeros(t *testing.T) {
+	for _, length := range []int{0, 5000, 4100, 6000, 5500} {
+		buffer := payload.AcquireBuffer(length)
+		if !payload.FromZeros(length).EqualsBytes(buffer.Bytes) {
+			t.Fatalf("the buffer does not have %d zeros", length)
+		}
+		payload.FromPattern(1, length).CopyTo(buffer.Bytes)
+		buffer.Release()
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"lakemoor.example/crashcut/sdk/payload"
 	"lakemoor.example/crashcut/stripefs"
 )
 
@@ -31,15 +32,21 @@ func (c *fileContent) setSize(size int) {
 	c.size = size
 }
 
-// readRange returns up to length bytes from offset, which is at most the size.
-func (c *fileContent) readRange(offset, length int) []byte {
-	data := make([]byte, min(length, c.size-offset))
+// getRange returns up to length bytes from offset, which is at most the size.
+func (c *fileContent) getRange(offset, length int) payload.Payload {
+	end := offset + min(length, c.size-offset)
+	var extents []payload.Extent
 	for _, extent := range c.extents {
-		if start := max(offset, extent.offset); start < min(offset+len(data), extent.offset+len(extent.data)) {
-			copy(data[start-offset:], extent.data[start-extent.offset:])
+		if extent.offset < end && offset < extent.offset+len(extent.data) {
+			extents = append(extents, payload.Extent{Offset: extent.offset, Payload: payload.FromBytes(extent.data)})
 		}
 	}
-	return data
+	return payload.Overlay(offset, end, extents)
+}
+
+// readRange is getRange, and returns immutable bytes.
+func (c *fileContent) readRange(offset, length int) []byte {
+	return c.getRange(offset, length).GetBytes()
 }
 
 func (c *fileContent) readAll() []byte { return c.readRange(0, c.size) }

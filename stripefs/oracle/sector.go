@@ -44,6 +44,11 @@ func (r *sectorReader) ReadRange(context task.Context, offset, length int64) (st
 	return viewString(data), err
 }
 
+// InspectRange implements fsview.RangeInspector.
+func (r *sectorReader) InspectRange(context task.Context, offset, length int64, inspect func(string)) error {
+	return stripefs.NewLocalClient(context).InspectAll(r.handle, offset, length, func(data []byte) { inspect(viewString(data)) })
+}
+
 func (r *sectorReader) ReadPiece(context task.Context, offset, length int64) (string, error) {
 	page := pagePool.Get().(*[pageSize]byte)
 	defer pagePool.Put(page)

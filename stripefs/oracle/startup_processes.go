@@ -1,7 +1,7 @@
 package oracle
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -213,12 +213,14 @@ func compareContent(client *stripefs.Client, name string, file stripefs.Entry, e
 		}
 	}
 	for _, read := range ranges {
-		data, err := client.ReadAll(file, int64(read[0]), int64(read[1]))
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(data, expected.readRange(read[0], read[1])) {
-			return newFailure(damageDataLost, name, fmt.Sprintf("its %d synced bytes", expected.size), fmt.Sprintf("%d other bytes", len(data)))
+		var failure error
+		err := client.InspectAll(file, int64(read[0]), int64(read[1]), func(data []byte) {
+			if !expected.getRange(read[0], read[1]).EqualsBytes(data) {
+				failure = newFailure(damageDataLost, name, fmt.Sprintf("its %d synced bytes", expected.size), fmt.Sprintf("%d other bytes", len(data)))
+			}
+		})
+		if err != nil || failure != nil {
+			return cmp.Or(err, failure)
 		}
 	}
 	return nil

@@ -44,6 +44,7 @@ func hashFile(view fsview.View, filePath string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	content, err := view.ReadFile(filePath, 0, min(size, hashedLengthLimit))
-	return fsview.HashString(content) + strconv.FormatInt(size, 10), err
+	var hash string
+	err = view.InspectFile(filePath, 0, min(size, hashedLengthLimit), func(content string) { hash = fsview.HashString(content) })
+	return hash + strconv.FormatInt(size, 10), err
 }
