@@ -104,6 +104,10 @@ type Runner struct {
 	finalFiles   *image.Image
 	// localFiles has the LocalFiles of all runs.
 	localFiles []string
+	// cpuTime is the CPUTime of the last run.
+	cpuTime time.Duration
+	// hasError is whether Run has returned an error, or has not returned.
+	hasError bool
 }
 
 // exchangeFunc makes the server run the checker once.
@@ -182,6 +186,13 @@ func startServer(
 // returns nil if the checker passes. A checker that times out, is killed, lacks a program or may
 // have lacked space gives an error, never a verdict. After an error, only Close is valid.
 func (r *Runner) Run(img *image.Image, output []byte) (*task.Failure, error) {
+	r.hasError = true
+	failure, err := r.judgeImage(img, output)
+	r.hasError = err != nil
+	return failure, err
+}
+
+func (r *Runner) judgeImage(img *image.Image, output []byte) (*task.Failure, error) {
 	r.firstRequest.MayWidenReads, r.HasWidenedReads = !r.NeedsExactReads, false
 	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
@@ -223,6 +234,7 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	}
 	result.FailedSearches = append(result.FailedSearches, r.missingVariables...)
 	r.localFiles = append(r.localFiles, result.LocalFiles...)
+	r.cpuTime = result.CPUTime
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
 	r.HasWidenedReads = r.HasWidenedReads || result.HasWidenedReads
 	if result.MustRepeat {

@@ -193,6 +193,8 @@ type Environment interface {
 	// AcquireProcess is like NewCommand for a process that answers requests, and starts it or reuses one. The process reads only
 	// the two files of request, and writes only to its own directory.
 	AcquireProcess(ctx context.Context, request process.Request) (*process.Process, error)
+	// AcquireResident returns one that an earlier unit of this job has released with the same key, or else a new one.
+	AcquireResident(key string) (*process.Resident, error)
 	// HidesPath reports whether absolutePath exists on the machine, but not for such a process.
 	HidesPath(absolutePath string) bool
 	Table

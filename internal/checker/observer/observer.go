@@ -12,6 +12,7 @@ package observer
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"lakemoor.example/crashcut/internal/model/image"
 )
@@ -127,6 +128,8 @@ type Run struct {
 	HasWidenedReads bool
 	isAbandoned     bool
 
+	// CPUTime is that of the observer and all its checkers so far.
+	CPUTime time.Duration
 	// LocalFiles has an item of report.CheckerFiles for each file that no earlier run of the observer has looked up.
 	LocalFiles   []string
 	MissingPaths []MissingPath

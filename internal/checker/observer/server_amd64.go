@@ -13,11 +13,13 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // IsSupported is whether the observer knows the system calls and registers of this architecture.
@@ -107,6 +109,7 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 			return err
 		}
 		result, err := s.runRequest(request)
+		result.CPUTime = s.measureCPUTime()
 		if result.LocalFiles, s.localFiles = s.localFiles, nil; err == nil {
 			err = replies.Encode(result)
 		}
@@ -114,6 +117,18 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 			return err
 		}
 	}
+}
+
+func (s *server) measureCPUTime() (total time.Duration) {
+	for _, who := range []int{unix.RUSAGE_SELF, unix.RUSAGE_CHILDREN} {
+		var usage unix.Rusage
+		_ = unix.Getrusage(who, &usage) // It cannot fail for these arguments.
+		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	if s.warmed != nil {
+		total += sandbox.MeasureProcess(s.warmed.pid).CPUTime
+	}
+	return total
 }
 
 // execution is the state of one run.

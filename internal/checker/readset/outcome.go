@@ -107,8 +107,7 @@ func (r *Runner) awaitRun(ctx context.Context, cursor *memo.Cursor[outcome]) *me
 // getTrie relies on the table for the rest of a run's environment: the entries of a job with a checker are visible only to that job.
 func (r *Runner) getTrie(mode runMode) *memo.Trie[outcome] {
 	if r.tries[mode] == nil {
-		recorded := r.graph.Trace
-		identity := []any{"crashcut-checker-run 1", mode, recorded.Checker, recorded.Workload.Files[checker.SurroundingsFile]}
+		identity := []any{"crashcut-checker-run 1", mode, checker.HashIdentity(r.graph.Trace)}
 		r.tries[mode] = memo.NewTrie[outcome](r.environment, digest.HashBytes(codec.MustMarshal(identity)))
 	}
 	return r.tries[mode]
@@ -116,11 +115,13 @@ func (r *Runner) getTrie(mode runMode) *memo.Trie[outcome] {
 
 func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte, mode runMode) (result outcome, err error) {
 	if r.checker == nil {
-		defer func(start time.Time) { r.Timing.Start = time.Since(start) }(time.Now())
-		if r.checker, err = checker.StartForking(ctx, r.environment, r.graph.Trace.Checker, r.environment.GetScratchDirectory()); err != nil {
+		start := time.Now()
+		if r.checker, err = checker.Acquire(ctx, r.environment, checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}); err != nil {
 			return result, err
 		}
-		r.checker.Reference = checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}
+		if !r.checker.IsReused {
+			defer func() { r.Timing.Start = time.Since(start) }()
+		}
 	}
 	r.ReplayCount++
 	r.checker.NeedsExactReads = mode == exactMode

@@ -59,6 +59,7 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 			return job.Result{}, err
 		}
 		environment.requiresNewProcesses = requiresNewProcesses
+		environment.spec = spec
 		result, err := r.executeInEnvironment(ctx, spec, unit, environment)
 		// A retryable error counts only if it recurs without the memory of earlier units.
 		hasError := result.Error != "" && result.HasRetryableError() || err != nil && ctx.Err() == nil && !errors.Is(err, ErrTimeout)
@@ -110,6 +111,7 @@ func (r Runner) executeInEnvironment(
 // Environment is the job.Environment of one execution.
 type Environment struct {
 	runner               Runner
+	spec                 job.Spec
 	scratchDirectory     string
 	requiresNewProcesses bool
 	hasReusedProcess     atomic.Bool
@@ -120,7 +122,7 @@ type Environment struct {
 	blobPaths    []string
 	trustedPaths []string
 	releases     []func()
-	// processDirectories are those of the results of AcquireProcess.
+	// processDirectories are those of the results of AcquireProcess and AcquireResident.
 	processDirectories []string
 }
 
@@ -180,15 +182,29 @@ func (e *Environment) AcquireProcess(ctx context.Context, request process.Reques
 	if err != nil {
 		return nil, err
 	}
-	if acquired.IsReused {
+	e.addProcess(acquired.Directory, acquired.IsReused)
+	return acquired, nil
+}
+
+// AcquireResident implements job.Environment.
+func (e *Environment) AcquireResident(key string) (*process.Resident, error) {
+	acquired, err := e.runner.Processes.AcquireResident(fmt.Sprint(e.spec, key), !e.requiresNewProcesses, e.getLauncher(""))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrEnvironment, err)
+	}
+	e.addProcess(acquired.Launcher.ScratchDirectory, acquired.Server != nil)
+	return acquired, nil
+}
+
+func (e *Environment) addProcess(directory string, isReused bool) {
+	if isReused {
 		e.hasReusedProcess.Store(true)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !slices.Contains(e.processDirectories, acquired.Directory) {
-		e.processDirectories = append(e.processDirectories, acquired.Directory)
+	if !slices.Contains(e.processDirectories, directory) {
+		e.processDirectories = append(e.processDirectories, directory)
 	}
-	return acquired, nil
 }
 
 // measureFiles returns the space that the unit and its processes occupy.

@@ -58,8 +58,9 @@ type Pool struct {
 	retirements sync.WaitGroup
 
 	mutex sync.Mutex
-	// idle is in the order of release.
+	// idle and residents are in the order of release.
 	idle      []*Process
+	residents []*Resident
 	sandboxes []*sandbox.Reusable
 	isClosed  bool
 }
@@ -146,6 +147,7 @@ func (p *Pool) StopIdleProcesses() {
 	for len(p.idle) > 0 {
 		p.retireProcess(0)
 	}
+	p.retireResidents(0)
 	p.mutex.Unlock()
 	p.retirements.Wait()
 }
@@ -311,6 +313,7 @@ func (p *Pool) Close() {
 	for len(p.idle) > 0 {
 		p.retireProcess(0)
 	}
+	p.retireResidents(0)
 	for _, empty := range p.sandboxes {
 		p.retirements.Go(func() { empty.Close() })
 	}
