@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -98,10 +99,10 @@ type Runner struct {
 	effectiveVariable string
 	// startCopy starts another runner of the checker, with further variables.
 	startCopy func(variables ...string) (*Runner, error)
-	// isPython, newestTrials and finalFiles back mayHideDamage.
+	// isPython, newestTrials and finalFiles back needsTrial.
 	isPython     bool
 	newestTrials map[newestTrial]bool
-	finalFiles   *image.Image
+	finalFiles   *image.Observations
 	// localFiles has the LocalFiles of all runs.
 	localFiles []string
 	// cpuTime is the CPUTime of the last run.
@@ -128,7 +129,7 @@ func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imag
 func startServer(
 	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, firstRequest observer.Request, variables ...string,
 ) (_ *Runner, err error) {
-	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest}
+	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest, newestTrials: map[newestTrial]bool{}}
 	ctx, r.cancel = context.WithCancel(ctx)
 	r.startCopy = func(variables ...string) (*Runner, error) {
 		return startServer(ctx, launcher, program, r.imageDirectory+"-copy", observer.Request{HasExactBlocks: true}, variables...)
@@ -196,9 +197,10 @@ func (r *Runner) judgeImage(img *image.Image, output []byte) (*task.Failure, err
 	r.firstRequest.MayWidenReads, r.HasWidenedReads = !r.NeedsExactReads, false
 	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
-	variation.mayHideDamage = func(path string) bool { return r.mayHideDamage(img, output, path) }
+	getObservations := sync.OnceValue(func() *image.Observations { return image.NewObservations(img, output) })
+	variation.needsTrial = func(path string) bool { return r.needsTrial(getObservations(), variation.first.Run, path) }
 	variation.omitsVariants = r.OmitsVariants
-	// The audit and replays vary the times regardless, because a compiled module of Python does not report its uses.
+	// The audit and replays reverse the times regardless, because a compiled module of Python does not report its uses.
 	variation.trustsFieldReports = r.firstRequest.AllowsFork && !r.IgnoresAccesses
 	err := variation.varyMetadata(r.firstRequest)
 	r.accesses = variation.accesses
@@ -280,7 +282,8 @@ func (r *Runner) readLog() (string, error) {
 	if _, err := log.ReadAt(data, info.Size()-int64(len(data))); err != nil && !errors.Is(err, io.EOF) {
 		return "", err
 	}
-	text := strings.NewReplacer(r.imageDirectory, "IMAGE", r.directory.Name()+"/", "").Replace(strings.TrimSpace(string(data)))
+	sourcePath := filepath.Join(r.directory.Name(), programName+observer.SourceSuffix)
+	text := strings.NewReplacer(r.imageDirectory, "IMAGE", sourcePath, programName, r.directory.Name()+"/", "").Replace(strings.TrimSpace(string(data)))
 	return strings.ToValidUTF8(text[max(len(text)-maxMessageLength, 0):], "?"), nil
 }
 

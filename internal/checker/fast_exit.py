@@ -5,7 +5,7 @@ def run_script() -> None:
     import atexit
     import os
     import sys
-    from builtins import Exception, SystemExit, int, isinstance
+    from builtins import Exception, SystemExit, int, isinstance, type
 
     namespace = globals()
     del namespace["run_script"]
@@ -20,19 +20,21 @@ def run_script() -> None:
     # Handlers run in reverse order of registration, so this one follows the script's own.
     atexit.register(exit_early)
     source_path = namespace["__file__"] = sys.argv[0] = __file__ + "-source"
-    with open(source_path, "rb") as source:
-        code = compile(source.read(), source_path, "exec")
     try:
+        with open(source_path, "rb") as source:
+            code = compile(source.read(), source_path, "exec")
         exec(code, namespace)
         status = 0
     except SystemExit as request:
         status = request.code & 0xFF if isinstance(request.code, int) else int(request.code is not None)
         raise
     except Exception as error:
-        # A hook of the script may choose another status, and sitecustomize.py reports an ImportError at exit.
-        if sys.excepthook is sys.__excepthook__ and not isinstance(error, ImportError):
+        # The interpreter would print the frames of this file, which the script lacks when it runs directly.
+        sys.last_value = error.with_traceback(error.__traceback__.tb_next)
+        sys.excepthook(type(error), error, error.__traceback__)
+        if not isinstance(error, ImportError):  # sitecustomize.py reports that at exit.
             status = 1
-        raise
+        raise SystemExit(1) from None
 
 
 run_script()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -17,16 +16,15 @@ import (
 // maxNamedFileCount limits the files that an error names.
 const maxNamedFileCount = 4
 
-// maxAlwaysNewestCount is the number of files up to which each is the newest in one run. The cost is quadratic, so with more
-// files that happens only if the checker is known to use times, or reversing them changes which files it opens. Otherwise only the
-// files that can be damaged are tried.
+// maxAlwaysNewestCount is the number of files up to which each is tried as the newest. The cost is quadratic, so with more
+// files only those that can be damaged are, unless the checker is known to use times, or reversing them changes which files it opens.
 const maxAlwaysNewestCount = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
-	// mayHideDamage reports whether the file at a path must be the newest in one run, however many files there are.
-	mayHideDamage func(path string) bool
+	// needsTrial reports whether the file at a path must be the newest in one run, although the checker shows no use of times.
+	needsTrial    func(path string) bool
 	omitsVariants bool
 	// trustsFieldReports omits the runs with other times unless the first has MayUseTimes.
 	trustsFieldReports bool
@@ -52,11 +50,11 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 		return v.confirmWidenedFailure(request)
 	}
 	timedPaths := v.first.TimedPaths
-	rotatesTimes := len(timedPaths) <= maxAlwaysNewestCount || v.first.UsesTimes
+	rotatesTimes := v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {
 		runVariant := v.runVariant
 		if variant.NewestPath != "" && !rotatesTimes {
-			if !v.mayHideDamage(variant.NewestPath) {
+			if !v.needsTrial(variant.NewestPath) {
 				continue
 			}
 			runVariant = v.runChecker // The accesses must not depend on the earlier images.
@@ -67,8 +65,9 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 			return err
 		case !v.hasFirstVerdict(other):
 			return newTimeError(slices.Concat(timedPaths, v.first.TimedAncestors))
-		case variant.ReversesTimes && !slices.Equal(other.OpenedPaths, v.first.OpenedPaths):
-			rotatesTimes = true
+		case variant.ReversesTimes && !rotatesTimes:
+			rotatesTimes = !slices.Equal(other.OpenedPaths, v.first.OpenedPaths) ||
+				len(timedPaths) <= maxAlwaysNewestCount && !slices.Equal(other.Accesses, v.first.Accesses)
 		}
 	}
 	return v.confirmWidenedFailure(request)
@@ -114,39 +113,38 @@ func (v *metadataVariation) runVariant(request observer.Request) (runResult, err
 	return result, err
 }
 
-// newestTrial identifies a run in which a file with some content was the newest.
+// newestTrial identifies the runs in which a file with some content is the newest.
 type newestTrial struct {
-	path            string
-	content, output digest.Hash
+	content, output image.ObservationHash
+	hasPassed       bool
 }
 
-// mayHideDamage reports whether the file at filePath in img differs from that of the uncrashed run, and has not been the
-// newest with that content and output. A Python checker reports its use of times instead.
-func (r *Runner) mayHideDamage(img *image.Image, output []byte, filePath string) bool {
-	if r.isPython {
+// needsTrial reports whether the file at filePath, which first has seen, has not been the newest with its content, that output and
+// that verdict. Among many files it must also differ from that of the uncrashed run.
+func (r *Runner) needsTrial(observations *image.Observations, first observer.Run, filePath string) bool {
+	hasManyFiles := len(first.TimedPaths) > maxAlwaysNewestCount
+	if !first.MayUseTimes || hasManyFiles && r.isPython { // A Python checker reports its uses of times.
 		return false
 	}
-	trial := newestTrial{filePath, hashFile(img, filePath), digest.HashBytes(output)}
-	if r.newestTrials == nil {
-		r.newestTrials = map[newestTrial]bool{}
-		r.finalFiles, _ = r.Reference.buildState(true)
+	wholeFile := image.Access{Kind: image.ContentAccess, Path: filePath, Length: image.WholeLength}
+	trial := newestTrial{observations.HashAccess(wholeFile), observations.HashAccess(image.Access{Kind: image.OutputAccess}), first.Status == 0}
+	if r.newestTrials[trial] || hasManyFiles && r.isFinalContent(wholeFile, trial.content) {
+		return false
 	}
-	isTried := r.newestTrials[trial]
 	r.newestTrials[trial] = true
-	return !isTried && (r.finalFiles == nil || trial.content != hashFile(r.finalFiles, filePath))
+	return true
 }
 
-// hashFile returns the zero Hash unless filePath, which starts with the name of a server, is a regular file in img.
-func hashFile(img *image.Image, filePath string) digest.Hash {
-	for server, source := range img.GetDisks() {
-		name, isOnServer := strings.CutPrefix(filePath, "/"+img.GetServerName(server)+"/")
-		if size, err := source.GetSize("/" + name); isOnServer && err == nil {
-			content := make([]byte, size)
-			_, _ = source.ReadAt("/"+name, content, 0) // The disk is in memory.
-			return digest.HashBytes(content)
+// isFinalContent reports whether access has the result content after the uncrashed run.
+func (r *Runner) isFinalContent(access image.Access, content image.ObservationHash) bool {
+	if r.finalFiles == nil {
+		files, output := r.Reference.buildState(true)
+		if files == nil {
+			return false
 		}
+		r.finalFiles = image.NewObservations(files, output)
 	}
-	return digest.Hash{}
+	return r.finalFiles.HashAccess(access) == content
 }
 
 func newTimeError(timedPaths []string) error {

@@ -30,7 +30,7 @@ func varyManyFiles(damagedPath string, opensOnlyNewest bool) (runCount int, err 
 		}
 		return result, nil
 	}}
-	variation.mayHideDamage = func(path string) bool { return path == damagedPath }
+	variation.needsTrial = func(path string) bool { return path == damagedPath }
 	err = variation.varyMetadata(observer.Request{})
 	return runCount, err
 }

@@ -104,26 +104,29 @@ func (r *Runner) awaitRun(ctx context.Context, cursor *memo.Cursor[outcome]) *me
 	return cursor.AwaitRun(ctx, maxClaimWait-r.waitTime)
 }
 
-// getTrie relies on the table for the rest of a run's environment: the entries of a job with a checker are visible only to that job.
+// hashRoot relies on the table for the rest of a run's environment: the entries of a job with a checker are visible only to that job.
+func (r *Runner) hashRoot(purpose any) digest.Hash {
+	return digest.HashBytes(codec.MustMarshal([]any{"crashcut-checker-run 1", purpose, checker.HashIdentity(r.graph.Trace)}))
+}
+
 func (r *Runner) getTrie(mode runMode) *memo.Trie[outcome] {
 	if r.tries[mode] == nil {
-		identity := []any{"crashcut-checker-run 1", mode, checker.HashIdentity(r.graph.Trace)}
-		r.tries[mode] = memo.NewTrie[outcome](r.environment, digest.HashBytes(codec.MustMarshal(identity)))
+		r.tries[mode] = memo.NewTrie[outcome](r.environment, r.hashRoot(mode))
 	}
 	return r.tries[mode]
 }
 
 func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte, mode runMode) (result outcome, err error) {
+	r.ReplayCount++
 	if r.checker == nil {
 		start := time.Now()
-		if r.checker, err = checker.Acquire(ctx, r.environment, checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}); err != nil {
+		if r.checker, err = checker.Acquire(ctx, r.environment, r.getReference()); err != nil {
 			return result, err
 		}
 		if !r.checker.IsReused {
 			defer func() { r.Timing.Start = time.Since(start) }()
 		}
 	}
-	r.ReplayCount++
 	r.checker.NeedsExactReads = mode == exactMode
 	r.checker.OmitsVariants = mode == shrinkMode
 	r.checker.IgnoresAccesses = mode == auditMode
@@ -132,6 +135,10 @@ func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []by
 	result.HasWidenedReads = r.checker.HasWidenedReads
 	result.LocalFiles = r.checker.GetLocalFiles()
 	return result, err
+}
+
+func (r *Runner) getReference() checker.Reference {
+	return checker.Reference{Graph: r.graph, BuildFiles: r.source.Build}
 }
 
 func (r *Runner) addLocalFiles(localFiles []string) {

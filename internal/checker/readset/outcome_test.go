@@ -3,19 +3,22 @@
 package readset
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"strings"
 	"sync"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/cluster/sharedtable"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -32,13 +35,6 @@ func newSharingRunners(t *testing.T, g *persistence.Graph, count int) (runners [
 		runners = append(runners, runner)
 	}
 	return runners
-}
-
-func getDamage(failure *task.Failure) string {
-	if failure == nil {
-		return ""
-	}
-	return failure.Damage
 }
 
 func sumReplayCounts(runners []*Runner) (replayCount int64) {
@@ -107,5 +103,43 @@ func TestPythonCheckerThatLoadsTimesRunsWithOtherTimes(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), "changes with the modification times") {
 			t.Errorf("with the key %s, the error is %v", key, err)
 		}
+	}
+}
+
+func TestOneNewProcessConfirmsEachStatusWithTheMessageOfAFork(t *testing.T) {
+	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+		t.Skip("the test needs /usr/bin/python3")
+	}
+	g := buildGraph(t, trace.DefaultModel, "#!/usr/bin/python3\nimport os, sys\nassert os.listdir(sys.argv[1] + '/server0')\n", nil, nil)
+	runners, files := newSharingRunners(t, g, 2), image.NewBuilder(g).Build(g.NewSet())
+	expected := testutil.RequireValue(checker.Replay(t.Context(), newEnvironment(t), g, g.NewSet(), t.TempDir()+"/image"))(t).Failures[0]
+	for _, runner := range runners {
+		if actual := testutil.RequireValue(runner.ConfirmImage(t.Context(), g.NewSet(), files))(t); actual.Message != expected.Message {
+			t.Errorf("the message is %q, expected %q", actual.Message, expected.Message)
+		}
+	}
+	if replayCount := sumReplayCounts(runners); replayCount != 2 {
+		t.Errorf("%d runs, expected one fork and one new process", replayCount)
+	}
+}
+
+func TestStartedCheckerServesLaterUnitsOfItsJobOnly(t *testing.T) {
+	g := buildGraph(t, trace.DefaultModel, "#!/bin/sh\ncd \"$1\"; echo \"$1\" | cksum; exit 3\n", nil, nil)
+	units := execution.Runner{ScratchRoot: t.TempDir()}
+	units.Processes = process.NewPool(units.ScratchRoot, nil, 1)
+	defer units.Processes.Close()
+	var directoryHashes []string
+	units.Executor = func(ctx context.Context, spec job.Spec, _ job.Unit, environment job.Environment) (job.Result, error) {
+		runner := NewRunner(g, image.NewBuilder(g), spec, environment)
+		defer runner.Close()
+		failure := testutil.RequireValue(runner.CheckImage(ctx, g.NewSet(), runner.source.Build(g.NewSet())))(t)
+		directoryHashes = append(directoryHashes, failure.Message)
+		return job.Result{}, nil
+	}
+	for _, traceHash := range []digest.Hash{{1}, {2}, {1}} {
+		testutil.RequireValue(units.Execute(t.Context(), job.Spec{Trace: traceHash}, job.Unit{}))(t)
+	}
+	if directoryHashes[0] == directoryHashes[1] || directoryHashes[0] != directoryHashes[2] {
+		t.Errorf("the image directories have the hashes %q, expected one per job", directoryHashes)
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// maximumSampleCount bounds the sampled whole images of one execution.
 	maximumSampleCount = 16
-	// checkerImageSize replaces Budget.ImageSize for a checker program. It has maximumSampleCount up to about 32 MiB of data.
+	// checkerImageSize replaces Budget.ImageSize for the first execution of a checker program. It has maximumSampleCount up to about 32 MiB of data.
 	checkerImageSize = maximumSampleCount << 14
 	// projectionSampleCount is the number of states on which FindWrongProjection tests.
 	projectionSampleCount = 10
@@ -47,7 +47,7 @@ func SelectSamples(table *guard.Table, classes explore.Result, plan SamplePlan) 
 	minimumCount := plan.Budget.MinimumImageCount
 	sampleCount := min(max(plan.Budget.ImageSize/(audit.MeasureImage(graph)+1), minimumCount), maximumSampleCount)
 	// Only whole images test a checker program, and only they evaluate unexplored pairs.
-	if graph.Trace.HasCheckerProgram() {
+	if graph.Trace.HasCheckerProgram() && graph.Trace.Execution.Index == 0 {
 		sampleCount = min(max(checkerImageSize/(audit.MeasureImage(graph)+1), minimumCount), maximumSampleCount)
 	}
 	if slices.ContainsFunc(classes.Leaves, func(leaf explore.Leaf) bool { return leaf.Limit != nil }) {

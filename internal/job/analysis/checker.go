@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -398,22 +397,18 @@ func (c *checkerUnit) replayRequest(request protocol.ReplayRequest) (result prot
 	if files == nil {
 		return result, err
 	}
-	if request.Directory != "" {
-		c.summary.Statistics.ReplayCount++
-		reference := checker.Reference{Graph: c.graph, BuildFiles: c.source.Build}
-		directory := filepath.Join(request.Directory, checker.FilesName)
-		if result, err = checker.ReplayImage(c.ctx, c.environment, reference, request.Set, files, directory); err == nil {
-			result.DamagedFiles, err = c.listDamagedFiles(request)
-		}
-		return result, err
-	}
 	checkImage := c.runner.CheckImage
-	if c.isAuditingObserver {
+	if request.Directory != "" {
+		checkImage = c.runner.ConfirmImage
+	} else if c.isAuditingObserver {
 		checkImage = c.runner.AuditImage
 	}
 	failure, err := checkImage(c.ctx, request.Set, files)
 	if failure != nil {
 		result.Failures = append(result.Failures, *failure)
+	}
+	if err == nil && request.Directory != "" {
+		result.DamagedFiles, err = c.listDamagedFiles(request)
 	}
 	return result, err
 }
