@@ -56,7 +56,7 @@ func (s *restartableServer) learnGenerations(generations generationVector) error
 		return nil
 	}
 	err := s.storeRecordOrDiscardBoot(record)
-	if getErrno(err) == syscall.ENOSPC && s.isActive && !s.hasReserve() {
+	if isOutOfSpace(err) && s.isActive && !s.hasReserve() {
 		// Only a client can free space, and none runs before the generations are known. The next record stores them.
 		s.record, err = record, nil
 	}

@@ -30,7 +30,7 @@ func (s *restartableServer) allocateReserve() {
 	}
 	s.reserveSize = size
 	for allocatedSize, step := int64(0), size; step >= minimumReserveSize && allocatedSize < size; step /= 2 {
-		if !errors.Is(allocator.Allocate(reservePath, allocatedSize+step), syscall.ENOSPC) {
+		if !isOutOfSpace(allocator.Allocate(reservePath, allocatedSize+step)) {
 			allocatedSize += step
 		}
 	}
@@ -75,7 +75,7 @@ func (s *restartableServer) runWithReserve(run func() error) error {
 	wasFull := false
 	err := RunWithReserves(func() error {
 		err := run()
-		wasFull = wasFull || errors.Is(err, syscall.ENOSPC)
+		wasFull = wasFull || isOutOfSpace(err)
 		return err
 	}, s.disk)
 	if errors.Is(err, errReleaseNotSynced) && !s.isMetadataServer() {
@@ -87,10 +87,10 @@ func (s *restartableServer) runWithReserve(run func() error) error {
 	return err
 }
 
-// RunWithReserves calls run, which must be idempotent. After ENOSPC it releases the reserves of disks, and calls it again.
+// RunWithReserves calls run, which must be idempotent. After ENOSPC or EDQUOT it releases the reserves of disks, and calls it again.
 func RunWithReserves(run func() error, disks ...disk.Disk) error {
 	err, hasReleased := run(), false
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !isOutOfSpace(err) {
 		return err
 	}
 	for _, local := range disks {

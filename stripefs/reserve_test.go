@@ -267,3 +267,19 @@ func TestInterruptedRevisionLeavesAnInodeForTheReserve(t *testing.T) {
 	}
 	cluster.recoverDisks()
 }
+
+func TestExhaustedQuotaReleasesTheReserve(t *testing.T) {
+	local := testutil.RequireValue(disk.OpenDirectory(t.TempDir()))(t)
+	if err := local.Create("/reserve"); err != nil {
+		t.Fatal(err)
+	}
+	err := stripefs.RunWithReserves(func() error {
+		if kind, _ := local.GetKind("/reserve"); kind == disk.File {
+			return syscall.EDQUOT
+		}
+		return nil
+	}, local)
+	if err != nil {
+		t.Errorf("RunWithReserves returned %v, expected nil after the release of /reserve", err)
+	}
+}
