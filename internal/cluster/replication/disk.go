@@ -151,7 +151,12 @@ func ReadDisk(directory string) (state State, err error) {
 	return state, err
 }
 
-func openDatabase(path string, isReadOnly bool) (*bbolt.DB, error) {
+func openDatabase(path string, isReadOnly bool) (_ *bbolt.DB, err error) {
+	defer func() { // Only a writable open checks the sizes of the pages, and it panics on a wrong one.
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%s is corrupt: %.200s", logFileName, fmt.Sprint(value))
+		}
+	}()
 	return bbolt.Open(path, 0o600,
 		&bbolt.Options{Timeout: 5 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly})
 }
@@ -166,6 +171,9 @@ func createDatabase(path string) error {
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
+	if err := createFileInPlace(temporaryPath); err != nil {
+		return err
+	}
 	database, err := openDatabase(temporaryPath, false)
 	if err == nil {
 		err = database.Close()
@@ -174,6 +182,20 @@ func createDatabase(path string) error {
 		return err
 	}
 	return os.Rename(temporaryPath, path)
+}
+
+// createFileInPlace creates an empty file whose blocks are overwritten in place. On btrfs each commit would otherwise need new
+// space, which the reserve does not provide.
+func createFileInPlace(path string) error {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag)) // Most file systems lack the flag.
+	}
+	return file.Close()
 }
 
 // Close releases the directory.

@@ -118,6 +118,31 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 	}
 }
 
+func TestDamagedPageHeaderNamesTheRemedy(t *testing.T) {
+	const overflowFieldOffset = 12
+	directory, pageSize := t.TempDir(), os.Getpagesize()
+	disk, _, err := OpenDisk(directory, "cluster")
+	requireNoError(t, err)
+	requireNoError(t, disk.Save(Update{Members: make([]Member, 1), Entries: newEntries(1, 1, 300)}))
+	requireNoError(t, disk.Close())
+	intact, err := os.ReadFile(filepath.Join(directory, logFileName))
+	requireNoError(t, err)
+	refusalCount := 0
+	for offset := 2 * pageSize; offset < len(intact); offset += pageSize {
+		damaged, damagedDirectory := slices.Clone(intact), t.TempDir()
+		damaged[offset+overflowFieldOffset] ^= 1
+		requireNoError(t, os.WriteFile(filepath.Join(damagedDirectory, logFileName), damaged, 0o600))
+		if disk, _, err := OpenDisk(damagedDirectory, "cluster"); err == nil {
+			requireNoError(t, disk.Close())
+		} else if refusalCount++; !strings.Contains(err.Error(), "remove this directory") {
+			t.Errorf("damage at offset %d gives the error %v", offset, err)
+		}
+	}
+	if refusalCount == 0 {
+		t.Error("no damaged header was refused")
+	}
+}
+
 func TestCheckFilesDetectsEachMissingOrReplacedFile(t *testing.T) {
 	disk, _, err := OpenDisk(t.TempDir(), "cluster")
 	requireNoError(t, err)
