@@ -1,11 +1,11 @@
 package coordinator_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/test/testutil"
 )
 
 func TestReinstalledFoundingTokenFoundsNoSecondCluster(t *testing.T) {
@@ -15,9 +15,9 @@ func TestReinstalledFoundingTokenFoundsNoSecondCluster(t *testing.T) {
 	c.wipeNode(node)
 	requireNoError(t, node.config.FoundingToken.Write(c.authority.GetClusterID()))
 	c.startNode(node)
-	var violation error
-	if _, err := c.operator.GetJobs(c.ctx, api.JobQuery{JobSelection: api.JobSelection{JobIDs: jobIDs}}); api.HasCode(err, api.NotFound) {
-		violation = errors.New("a cluster with the same ID denies an acknowledged job")
+	c.operator.RetryTimeout = time.Second
+	_, err := c.operator.GetJobs(c.ctx, api.JobQuery{JobSelection: api.JobSelection{JobIDs: jobIDs}})
+	if !api.HasCode(err, api.Unavailable) || !strings.Contains(err.Error(), "has been founded before") {
+		t.Errorf("the query has the error %v, expected a cluster that waits for its restore", err)
 	}
-	testutil.ExpectKnownBug(t, "a founding-token that is installed again founds an empty cluster with the same ID", violation)
 }

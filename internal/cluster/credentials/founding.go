@@ -15,8 +15,11 @@ import (
 const FoundingTokenFileName = "founding-token"
 
 // FoundingToken is the path of a file that holds a cluster ID, and permits a coordinator to found that cluster with an
-// empty ledger. The coordinator removes it, so machines that later lose their disks cannot found a second one.
+// empty ledger. The coordinator renames it, so machines that later lose their ledgers cannot found a second one, even if
+// the token is installed again.
 type FoundingToken string
+
+const usedTokenSuffix = ".used"
 
 // GetFoundingToken returns the token's path in a credential directory.
 func GetFoundingToken(directory string) FoundingToken {
@@ -31,8 +34,18 @@ func (t FoundingToken) Write(clusterID string) error {
 	return durable.WriteFile(string(t), []byte(clusterID+"\n"))
 }
 
-// Verify returns nil if the token exists and names clusterID.
+// Verify returns nil if the token exists, names clusterID, and has not been used.
 func (t FoundingToken) Verify(clusterID string) error {
+	if err := t.verifyClusterID(clusterID); err != nil {
+		return err
+	}
+	if (t + usedTokenSuffix).verifyClusterID(clusterID) == nil {
+		return fmt.Errorf("%s shows that the cluster has been founded before; restore it with 'crashcut cluster restore'", t+usedTokenSuffix)
+	}
+	return nil
+}
+
+func (t FoundingToken) verifyClusterID(clusterID string) error {
 	content, err := os.ReadFile(string(t))
 	if actual := strings.TrimSpace(string(content)); err == nil && actual != clusterID {
 		return fmt.Errorf("%s belongs to the cluster %.32q, and the credential to %s", t, actual, clusterID)
@@ -40,12 +53,12 @@ func (t FoundingToken) Verify(clusterID string) error {
 	return err
 }
 
-// Consume durably removes the token, if it names clusterID.
+// Consume durably renames the token, if it names clusterID.
 func (t FoundingToken) Consume(clusterID string) error {
-	if t.Verify(clusterID) != nil {
+	if t.verifyClusterID(clusterID) != nil {
 		return nil //nolint:nilerr // Such a token founds nothing.
 	}
-	if err := os.Remove(string(t)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(string(t), string(t+usedTokenSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the cluster is founded; remove its token and start again: %w", err)
 	}
 	return durable.SyncDirectory(filepath.Dir(string(t)))
