@@ -25,7 +25,7 @@ import (
 	"lakemoor.example/crashcut/test/release"
 )
 
-var testsRollingUpgrade = flag.Bool("rolling-upgrade", false, "upgrade a cluster of the latest release under load, which takes minutes")
+var testsRollingUpgrade = flag.Bool("rolling-upgrade", false, "upgrade clusters of the latest releases under load, which takes minutes")
 
 // rollingNode is a process that the test restarts with other programs.
 type rollingNode struct {
@@ -157,11 +157,17 @@ func TestRollingUpgradeFromTheLatestRelease(t *testing.T) {
 	if !*testsRollingUpgrade {
 		t.Skip("needs -rolling-upgrade")
 	}
+	for commit, engine := range release.RollingEngines {
+		t.Run(commit, func(t *testing.T) { runRollingUpgrade(t, commit, engine) })
+	}
+}
+
+func runRollingUpgrade(t *testing.T, commit, engine string) {
 	later := newWorkspace(t)
 	later.environment = []string{"CRASHCUT_CONFIG=" + later.getPath(filepath.Join("credentials", "client.json"))}
 	earlier := new(*later)
 	earlier.programDirectory = later.getPath("release")
-	later.requireSuccess(release.BuildPrograms(t.Context(), release.RollingCommit, earlier.programDirectory))
+	later.requireSuccess(release.BuildPrograms(t.Context(), commit, earlier.programDirectory))
 	addresses := findFreeAddresses(3)
 	earlier.runCommand(0, "cluster", "init", "--coordinators", strings.Join(addresses, ","), "--output-directory", "credentials")
 	var coordinators, workers []*rollingNode
@@ -175,7 +181,7 @@ func TestRollingUpgradeFromTheLatestRelease(t *testing.T) {
 		node.restartNode(earlier)
 		t.Cleanup(node.stopNode)
 	}
-	earlierLoad := &rollingLoad{programs: earlier, engine: release.RollingEngine}
+	earlierLoad := &rollingLoad{programs: earlier, engine: engine}
 	laterLoad := &rollingLoad{programs: later, engine: version.Engine}
 	earlierLoad.startDevelopers()
 	earlierLoad.waitForJobs()

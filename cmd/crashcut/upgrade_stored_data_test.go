@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"errors"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 func TestStoredDataOfEachReleaseOpens(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	for _, commit := range slices.Concat(release.Commits, []string{release.RollingCommit}) {
+	for _, commit := range slices.Concat(release.Commits, slices.Sorted(maps.Keys(release.RollingEngines))) {
 		t.Run(commit, func(t *testing.T) {
 			w := newWorkspace(t)
 			earlier := &workspace{T: t, directory: w.directory, programDirectory: w.getPath("release")}
@@ -31,7 +32,7 @@ func TestStoredDataOfEachReleaseOpens(t *testing.T) {
 			w.requireSuccess(err)
 			w.verifyStoredBaseline(earlier)
 			w.verifyServerDirectories(earlier.programDirectory)
-			if commit == release.RollingCommit {
+			if release.RollingEngines[commit] != "" {
 				w.verifyStoredRules(earlier)
 				w.verifyStoredBackup(earlier)
 			}

@@ -27,7 +27,7 @@ The same command line serves for the first start, for a restart, and after the l
 directory. A starting coordinator cannot know whether its disk is current, so it waits until it has
 heard from both others (or, of five, from three that are running).
 
-A new cluster starts when one coordinator has the founding-token of 'crashcut cluster init'. It removes
+A new cluster starts when one coordinator has the founding-token of 'crashcut cluster init'. It renames
 that file, so that the cluster is founded only once.
 
 To replace a dead machine, start a coordinator with an empty directory and --replace.`,
@@ -36,6 +36,9 @@ To replace a dead machine, start a coordinator with an empty directory and --rep
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			limits := config.Limits
+			if config.LedgerBytes > coordinator.MaximumLedgerBytes {
+				return fmt.Errorf("--maximum-ledger-bytes is %d, limit is %d, because a snapshot is sent as one message", config.LedgerBytes, coordinator.MaximumLedgerBytes)
+			}
 			if min(limits.ActiveJobCount, limits.DeveloperJobCount, limits.PendingUnitCount, limits.RetainedJobCount, config.SnapshotThreshold) <= 0 ||
 				config.MinimumFreeBytes <= 0 || config.LedgerBytes <= 0 || config.Retention <= 0 || config.BlobGracePeriod <= 0 {
 				return fmt.Errorf("each limit and duration must be positive; see '%s --help'", command.CommandPath())
@@ -75,6 +78,7 @@ To replace a dead machine, start a coordinator with an empty directory and --rep
 	flags.Int64Var(&config.LedgerBytes, "maximum-ledger-bytes", coordinator.DefaultLedgerBytes, "keep the stored jobs within `N` bytes, and one developer's large ones within a sixth")
 	flags.Int64Var(&config.MinimumFreeBytes, "minimum-free-bytes", blobstore.DefaultMinimumFreeBytes, "refuse new jobs while the disk has fewer than `N` bytes free")
 	flags.IntVar(&config.SnapshotThreshold, "snapshot-threshold", coordinator.DefaultSnapshotThreshold, "replace the log with a snapshot when it has grown by `N` bytes")
+	flags.BoolVar(&config.Policy.DisablesProbation, "disable-probation", false, "commit the results of a new worker without the confirmation of another")
 	flags.DurationVar(&config.Retention, "retention", coordinator.DefaultRetention, "how long a finished job and its blobs are kept")
 	flags.DurationVar(&config.BlobGracePeriod, "blob-grace-period", blobstore.DefaultGracePeriod, "how long a blob that no job needs is kept")
 	return command

@@ -61,10 +61,10 @@ func printNodes(output io.Writer, nodes api.NodeList) error {
 	for _, node := range nodes.StorageNodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", render.EscapeText(node.Address), node.State, describeBlobs(node.Blobs))
 	}
-	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tENGINE\tLAST FAULT")
+	fmt.Fprintln(table, "\nWORKER\tADDRESS\tSTATE\tRUNNING\tCACHED BLOBS\tENGINE\tTRUSTED\tLAST FAULT")
 	for _, worker := range nodes.Workers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%s\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
-			min(len(worker.Running), worker.SlotCount), worker.SlotCount, worker.BlobCount, render.EscapeText(worker.EngineVersion),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d/%d\t%d\t%s\t%t\t%.300s\n", render.EscapeText(worker.Name), render.EscapeText(worker.Address), worker.State,
+			min(len(worker.Running), worker.SlotCount), worker.SlotCount, worker.BlobCount, render.EscapeText(worker.EngineVersion), worker.IsTrusted,
 			cmp.Or(render.EscapeText(worker.Fault), "-"))
 	}
 	if len(nodes.LostWorkers) > 0 {

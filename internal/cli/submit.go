@@ -25,12 +25,13 @@ const interruptedCommitTimeout = 3 * time.Second
 
 func newSubmitCommand() *cobra.Command {
 	var (
-		inputs          inputFlags
-		options         optionFlags
-		reporting       reportFlags
-		batch, root     string
-		label, priority string
-		isDetached      bool
+		inputs      inputFlags
+		options     optionFlags
+		reporting   reportFlags
+		batch, root string
+		priority    string
+		isDetached  bool
+		attributes  api.JobAttributes
 	)
 	command := &cobra.Command{
 		Use:   "submit INPUT...",
@@ -47,7 +48,8 @@ func newSubmitCommand() *cobra.Command {
 			}
 			defer runtime.KeepAlive(make([]byte, 24<<20)) // This untouched ballast spares a typical submission all garbage collections.
 			return runWithCluster(command, reporting, func(cluster *connection, output *reporter) error {
-				cluster.JobAttributes = api.JobAttributes{Label: label, IsInteractive: priority == "interactive"}
+				attributes.IsInteractive = priority == "interactive"
+				cluster.JobAttributes = attributes
 				cluster.StartConnecting(command.Context())
 				directory, err := cluster.GetScratchDirectory()
 				if err != nil {
@@ -89,9 +91,11 @@ func newSubmitCommand() *cobra.Command {
 	reporting.addWaitingFlags(command)
 	command.Flags().StringVar(&batch, "batch", "", "`NAME` for these jobs; repeating a submission under it makes no second job")
 	command.Flags().StringVar(&root, "root", "", "identify the inputs of --batch by their paths below `DIR`, instead of their absolute paths")
-	command.Flags().StringVar(&label, "label", "", "`TEXT` that names the build in reports, such as its commit")
+	command.Flags().StringVar(&attributes.Label, "label", "", "`TEXT` that names the build in reports, such as its commit")
 	command.Flags().StringVar(&priority, "priority", "batch",
 		"`CLASS` of the jobs: batch, or interactive to get up to half of the slots within a second")
+	command.Flags().BoolVar(&attributes.VerifiesResults, "verify-results", false, "evaluate every work unit twice, on two workers if there are two; implies --disable-reuse")
+	command.Flags().BoolVar(&attributes.DisablesReuse, "disable-reuse", false, "evaluate each job again, even if an equal one has a result")
 	addDetachFlag(command, &isDetached)
 	return command
 }

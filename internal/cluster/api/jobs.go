@@ -56,7 +56,14 @@ type JobAttributes struct {
 	Label string `json:"label,omitempty"`
 	// IsInteractive selects the scheduling class that preempts at once, for up to half of the slots.
 	IsInteractive bool `json:"is_interactive,omitempty"`
+	// VerifiesResults commits each result only after a second evaluation, whatever the trust in its worker.
+	VerifiesResults bool `json:"verifies_results,omitempty"`
+	// DisablesReuse keeps the job from taking the result, or any table entry, of another.
+	DisablesReuse bool `json:"disables_reuse,omitempty"`
 }
+
+// PreventsReuse reports whether the job must compute all that it reports.
+func (a JobAttributes) PreventsReuse() bool { return a.VerifiesResults || a.DisablesReuse }
 
 // Entry is an input of a batch. Path and Settings are its key, and only an entry with an equal key replaces it.
 type Entry struct {
@@ -150,6 +157,32 @@ type JobQuery struct {
 	AcceptsReplacedBatch bool `json:"accepts_replaced_batch,omitempty"`
 	// OmitFindings leaves Report.Findings empty. Job.FindingCount is still set.
 	OmitFindings bool `json:"omit_findings,omitempty"`
+	// IsPaged limits the answer to a query that SelectsAllJobs. PageStart is empty, or the previous JobList.NextPageStart.
+	IsPaged   bool   `json:"is_paged,omitempty"`
+	PageStart string `json:"page_start,omitempty"`
+}
+
+// SelectsAllJobs reports whether the selection names neither a job nor a batch.
+func (s JobSelection) SelectsAllJobs() bool { return len(s.JobIDs) == 0 && s.Batch == "" }
+
+// CollectPages answers query with the pages that getPage returns. The list has the revision of the first, and each job is
+// at least that recent.
+func CollectPages(query JobQuery, getPage func(JobQuery) (JobList, error)) (JobList, error) {
+	query.IsPaged = true
+	list, err := getPage(query)
+	for err == nil && list.NextPageStart != "" {
+		next := query
+		next.PageStart = list.NextPageStart
+		next.Wait = 0
+		var page JobList
+		if page, err = getPage(next); HasCode(err, NotFound) { // Retention has removed the start of the page.
+			list, err = getPage(query)
+			continue
+		}
+		list.Jobs = append(list.Jobs, page.Jobs...)
+		list.NextPageStart = page.NextPageStart
+	}
+	return list, err
 }
 
 // JobList is a linearizable view of some jobs.
@@ -157,6 +190,8 @@ type JobList struct {
 	// Revision is the ledger's log index. It is comparable between coordinators.
 	Revision uint64 `json:"revision"`
 	Jobs     []Job  `json:"jobs"`
+	// NextPageStart is empty unless JobQuery.IsPaged has omitted jobs.
+	NextPageStart string `json:"next_page_start,omitempty"`
 	// Rejections has the entries of the selected batch whose latest manifest has made no job. Such a batch does not pass.
 	Rejections []Entry `json:"rejections,omitempty"`
 	// HasNewManifest is whether the selected batch has had a manifest or a removal after JobQuery.ChangedAfter.

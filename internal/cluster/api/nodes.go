@@ -140,6 +140,9 @@ type Worker struct {
 	IsDraining   bool          `json:"is_draining"`
 	BlobCount    int           `json:"blob_count"`
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
+	// IsTrusted means that the worker's results count without a confirmation. IsSlow means that its units also run elsewhere.
+	IsTrusted bool `json:"is_trusted,omitempty"`
+	IsSlow    bool `json:"is_slow,omitempty"`
 	// Incarnation and EngineVersion are those of the WorkerState.
 	Incarnation   uint64    `json:"incarnation,omitempty"`
 	EngineVersion string    `json:"engine_version,omitempty"`
@@ -161,6 +164,7 @@ type PeerList struct {
 }
 
 // DrainRequest stops or restarts the granting of units to a worker. Its running units finish.
+// A restart also ends the suspension of a defective worker.
 type DrainRequest struct {
 	WorkerName string `json:"worker_name"`
 	IsDraining bool   `json:"is_draining"`

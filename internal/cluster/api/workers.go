@@ -6,6 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // The methods that workers call.
@@ -52,6 +53,8 @@ type WorkerState struct {
 	SlotCount int    `json:"slot_count"`
 	// EngineVersion is version.Engine of the worker, which runs only the jobs of that engine.
 	EngineVersion string `json:"engine_version,omitempty"`
+	// CanBeWithheld means that the worker understands CompleteResponse.IsWithheld and audits. It is false up to engine version 9.
+	CanBeWithheld bool `json:"can_be_withheld,omitempty"`
 	// HasStopped marks the last heartbeat of a process. Its units are granted again at once, and count no loss.
 	HasStopped bool `json:"has_stopped,omitempty"`
 	// Fault, if not empty, is why the worker can execute no unit now.
@@ -100,6 +103,13 @@ type Grant struct {
 	Creation string `json:"creation,omitempty"`
 	// MayCommitError means that an earlier attempt has ended with FailRequest.HasResultError.
 	MayCommitError bool `json:"may_commit_error,omitempty"`
+	// TablePartition, unless empty, keeps the unit from sharing table entries with those of other values. So two evaluations
+	// of one unit are independent.
+	TablePartition string `json:"table_partition,omitempty"`
+	// BatchWork is the argument of batching.ExecuteUnit.
+	BatchWork time.Duration `json:"batch_work,omitempty"`
+	// IsAudit means that the unit is committed, and that its result is only compared. ID then names no job.
+	IsAudit bool `json:"is_audit,omitempty"`
 	// InlineBlobs has those of Unit.Blobs that are on no storage node.
 	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 }
@@ -108,6 +118,12 @@ type Grant struct {
 // may be divided differently.
 func HashInputs(trace digest.Hash, unit job.Unit) digest.Hash {
 	return digest.HashBytes(codec.MustMarshal([]any{trace, unit}))
+}
+
+// HashResult identifies the deterministic part of result.
+func HashResult(result job.Result) digest.Hash {
+	result.Summary.Statistics = report.Statistics{}
+	return digest.HashBytes(codec.MustMarshal(result))
 }
 
 // HeartbeatResponse carries the leader's instructions to a worker.
@@ -136,12 +152,24 @@ type CompleteRequest struct {
 	InlineBlobs InlineBlobs `json:"inline_blobs,omitempty"`
 	// Build is the hash of the worker's program.
 	Build digest.Hash `json:"build,omitzero"`
+	// CanBeWithheld is that of the WorkerState, and BatchWork that of the grant.
+	CanBeWithheld bool          `json:"can_be_withheld,omitempty"`
+	BatchWork     time.Duration `json:"batch_work,omitempty"`
+	// Kind is job.Unit.DescribeKind, and UnitCount batching.CountUnits, of the granted unit.
+	Kind      string `json:"kind,omitempty"`
+	UnitCount int    `json:"unit_count,omitempty"`
+
+	// The leader sets the remaining fields. ResultHash is HashResult, and ConfirmedBy another worker with that result, if any.
+	ResultHash  digest.Hash `json:"result_hash,omitzero"`
+	ConfirmedBy string      `json:"confirmed_by,omitempty"`
 }
 
 // CompleteResponse reports the outcome of the compare-and-swap.
 type CompleteResponse struct {
 	// IsApplied is false if the unit was not pending, for example because it was committed before.
 	IsApplied bool `json:"is_applied"`
+	// IsWithheld means that the unit is still pending, until another evaluation has the same result.
+	IsWithheld bool `json:"is_withheld,omitempty"`
 }
 
 // FailRequest returns a unit without a result.

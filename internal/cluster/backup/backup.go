@@ -32,7 +32,7 @@ type Summary struct {
 
 func newSummary(clusterID string, content *ledger.Ledger, lostBlobCount int) Summary {
 	return Summary{
-		ClusterID: clusterID, JobCount: len(content.Jobs), BlobCount: len(content.ListLiveBlobs()) - lostBlobCount,
+		ClusterID: clusterID, JobCount: len(content.Jobs), BlobCount: len(content.OpenView().ListLiveBlobs()) - lostBlobCount,
 		LostBlobCount: lostBlobCount,
 	}
 }
@@ -62,7 +62,7 @@ func Save(
 			if err != nil {
 				return err
 			}
-			failures := archive.AddBlobs(ctx, content.ListLiveBlobs())
+			failures := archive.AddBlobs(ctx, content.OpenView().ListLiveBlobs())
 			if needsRetry, err := firstFailureTimes.recordFailures(failures, coordinators.RetryTimeout); err != nil {
 				return err
 			} else if needsRetry {

@@ -65,7 +65,7 @@ func Restore(ctx context.Context, config RestoreConfig) (summary RestoreSummary,
 		if err != nil {
 			return err
 		}
-		failures := archive.AddBlobs(ctx, content.ListLiveBlobs())
+		failures := archive.AddBlobs(ctx, content.OpenView().ListLiveBlobs())
 		for hash, err := range failures {
 			if !errors.Is(err, blobstore.ErrNotFound) {
 				return fmt.Errorf("copy blob %s: %w", hash, err)

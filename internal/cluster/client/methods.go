@@ -55,7 +55,7 @@ func (c *Client) RemoveEntries(ctx context.Context, request api.RemoveRequest) e
 
 // GetJobs reads jobs, or waits for them to change.
 func (c *Client) GetJobs(ctx context.Context, query api.JobQuery) (api.JobList, error) {
-	return callMethod(ctx, c, api.GetJobs, query, query.Wait)
+	return api.CollectPages(query, func(page api.JobQuery) (api.JobList, error) { return callMethod(ctx, c, api.GetJobs, page, page.Wait) })
 }
 
 // WaitForJobs returns when every job in jobIDs is final. It calls observe with the current state of

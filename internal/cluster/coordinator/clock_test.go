@@ -41,10 +41,10 @@ func TestOtherTransfersPreferTheClockOfTheMajority(t *testing.T) {
 		expectedSlot  int
 	}{
 		"no worker":            {peerHealth{HasFreeSpace: true, UnixSeconds: now + day}, peerHealth{HasFreeSpace: true, UnixSeconds: now}, 2},
-		"similar worker count": {peerHealth{true, 10, now + day, ""}, peerHealth{true, 9, now, ""}, 2},
-		"few workers":          {peerHealth{true, 10, now + day, ""}, peerHealth{true, 2, now, ""}, 1},
-		"full disk":            {peerHealth{true, 10, now + day, ""}, peerHealth{false, 10, now, ""}, 1},
-		"no majority":          {peerHealth{true, 10, now + day, ""}, peerHealth{true, 9, now - day, ""}, 1},
+		"similar worker count": {peerHealth{true, 10, now + day, false, ""}, peerHealth{true, 9, now, false, ""}, 2},
+		"few workers":          {peerHealth{true, 10, now + day, false, ""}, peerHealth{true, 2, now, false, ""}, 1},
+		"full disk":            {peerHealth{true, 10, now + day, false, ""}, peerHealth{false, 10, now, false, ""}, 1},
+		"no majority":          {peerHealth{true, 10, now + day, false, ""}, peerHealth{true, 9, now - day, false, ""}, 1},
 	} {
 		replies := []peerHealth{{}, test.first, test.second}
 		if slot, _ := rankSuccessorsWithClocks(make([]replication.MemberStatus, 3), replies, 0, now); slot != test.expectedSlot {

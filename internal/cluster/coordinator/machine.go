@@ -121,6 +121,8 @@ func readLedger[Result any](m *machine, read func(*ledger.Ledger) Result) Result
 	return read(m.state.Ledger)
 }
 
+func (m *machine) openView() *ledger.View { return readLedger(m, (*ledger.Ledger).OpenView) }
+
 // cancelRequest also works on a deposed leader. A scheduler that has been discarded has answered all its requests.
 func (m *machine) cancelRequest(request *scheduler.Request) {
 	m.mutex.Lock()

@@ -46,6 +46,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	repeat(warningInterval, s.logUnreachablePeers)
 	repeat(multiplex.SilenceTimeout/2, s.keepPeersConnected)
 	repeat(healthInterval, s.checkLeaderHealth)
+	repeat(latencyProbeInterval, s.probeLatencies)
 	repeat(healthInterval, s.checkDeposition)
 	repeat(api.HeartbeatInterval, s.removeDeadSources)
 }
@@ -73,11 +74,19 @@ func (s *Server) advanceScheduler(ctx context.Context, elapsed time.Duration) {
 		return
 	}
 	var commands []ledger.Command
+	var warnings []string
 	_ = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error { // A follower has nothing to do.
 		commands = current.AdvanceClock(elapsed)
+		warnings = current.TakeWarnings()
 		return nil
 	})
+	for _, warning := range warnings {
+		s.config.Logger.Warn("results differ", "cause", warning)
+	}
 	for _, command := range commands {
+		if command.Repudiation != nil {
+			s.config.Logger.Error("committed results are evaluated again", "cause", command.Repudiation.Reason)
+		}
 		if _, err := s.proposeCommand(ctx, command); err != nil {
 			return // The scheduler repeats the command, or is gone.
 		}

@@ -99,6 +99,11 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		addCounter("unit_failures", "Failures that a unit caused.", counters.UnitFailures)
 		addCounter("lost_leases", "Leases that ended with the death or a fault of their worker.", counters.LostLeases)
 		addCounter("preemptions", "Units that were stopped so that another developer or batch gets its share.", counters.Preemptions)
+		addCounter("withheld_results", "Results that waited for an equal one from another worker.", counters.WithheldResults)
+		addCounter("confirmed_results", "Results that equal that of another worker.", counters.ConfirmedResults)
+		addCounter("lost_votes", "Results that differ from those of two other workers.", counters.LostVotes)
+		addCounter("irreproducible_units", "Units without two equal results.", counters.IrreproducibleUnits)
+		addCounter("audits", "Grants that repeat a committed unit to test a worker.", counters.Audits)
 		return nil
 	})
 	addGauge("is_leader", "1 if this coordinator leads.", isLeader)

@@ -78,3 +78,25 @@ func TestJobSharesNoTableEntryWithAnExpiredJobOfItsID(t *testing.T) {
 		t.Error("the units of a job shared no entry")
 	}
 }
+
+func TestCancelledSubmissionDoesNotPreventReuse(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	submissions, recorded := c.newSubmissions(1, 5), c.uploadBlob("recorded")
+	submissions[0].Spec.Target = c.uploadBlob("target")
+	testutil.RequireValue(c.newClient(c.issueCredential(credentials.Worker, "worker")).CompleteUnit(c.ctx, api.CompleteRequest{
+		ID: api.UnitID{JobID: c.submitJobs(c.operator, "first", submissions)[0]}, InputHash: api.HashInputs(submissions[0].Spec.Trace, job.Unit{}),
+		Result: job.Result{Summary: report.Summary{Recording: &report.Recording{Trace: recorded}}},
+		Build:  testutil.RequireValue(job.GetBuildHash())(t),
+	}))(t)
+	for index := range 300 {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Duration(index)*10*time.Microsecond)
+		_, _ = c.operator.Submit(ctx, "", submissions) // Each outcome of the call is legal.
+		cancel()
+	}
+	for _, listed := range testutil.RequireValue(c.operator.GetJobs(c.ctx, api.JobQuery{}))(t).Jobs {
+		if listed.Report.Status != report.Complete {
+			t.Fatalf("job %s is %s, expected a reused result", listed.Report.JobID, listed.Report.Status)
+		}
+	}
+}

@@ -28,6 +28,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/ledger"
 	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/cluster/replication"
+	"lakemoor.example/crashcut/internal/cluster/scheduler"
 	"lakemoor.example/crashcut/internal/job"
 )
 
@@ -40,7 +41,7 @@ const (
 const downloadDirectoryName = "downloads"
 
 // DefaultLimits admits about three times the design load of ten nights.
-var DefaultLimits = ledger.Limits{ActiveJobCount: 10_000, DeveloperJobCount: 5_000, PendingUnitCount: 1_000_000, RetainedJobCount: 50_000}
+var DefaultLimits = ledger.Limits{ActiveJobCount: 10_000, DeveloperJobCount: 5_000, PendingUnitCount: 1_000_000, RetainedJobCount: 500_000}
 
 // Config configures one coordinator. A zero limit or duration means its default.
 type Config struct {
@@ -58,6 +59,7 @@ type Config struct {
 	// Release is the latest one to which the coordinator lets its cluster upgrade. The default is ledger.LatestRelease.
 	Release          ledger.Release
 	Limits           ledger.Limits
+	Policy           scheduler.Policy
 	MinimumFreeBytes int64
 	// LedgerBytes bounds the encoded jobs and batches.
 	LedgerBytes int64
@@ -107,6 +109,7 @@ type Server struct {
 	// deposedTerm is 0, or a term in which checkDeposition has found that this coordinator no longer leads.
 	deposedTerm atomic.Uint64
 	leadership  leadershipMonitor
+	latency     latencyMonitor
 
 	// leaderQueries has those of workerContacts that have asked who leads.
 	workerContacts, leaderQueries contactSet
@@ -236,6 +239,7 @@ func newServer(config Config, disk *replication.Disk) (s *Server, err error) {
 	}
 	s.metrics = newMetrics(s)
 	s.machine = newMachine(config.Logger, s.metrics)
+	s.machine.state.Policy = config.Policy
 	s.httpClient = &http.Client{Transport: &peerTransport{credential: config.Credential, revokedKeys: &s.machine.revokedKeys}}
 	s.blobs, err = blobstore.NewService(blobstore.ServiceConfig{
 		Directory:        filepath.Join(config.DataDirectory, backup.BlobDirectoryName),
@@ -359,9 +363,8 @@ func (s *Server) getLiveBlobs(ctx context.Context) (blobstore.LiveBlobs, error) 
 	if err := cmp.Or(s.synchronizeLedger(ctx), s.getRollbackError()); err != nil {
 		return blobstore.LiveBlobs{}, err
 	}
-	return readLedger(s.machine, func(state *ledger.Ledger) blobstore.LiveBlobs {
-		return blobstore.LiveBlobs{Hashes: state.ListLiveBlobs(), Revision: state.Revision}
-	}), nil
+	view := s.machine.openView()
+	return blobstore.LiveBlobs{Hashes: view.ListLiveBlobs(), Revision: view.GetRevision()}, nil
 }
 
 // getSnapshot follows the synchronizeLedger of checkAccess.

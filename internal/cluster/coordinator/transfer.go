@@ -12,7 +12,7 @@ import (
 )
 
 // Raft replaces a leader only if the other coordinators lose it. This file transfers the leadership of one that
-// still reaches them, but has a full disk or a wrong clock, or does not reach the workers; see journal/leadership-transfer.md.
+// still reaches them, but is slow, has a full disk or a wrong clock, or does not reach the workers; see journal/leadership-transfer.md.
 const (
 	healthInterval = 500 * time.Millisecond
 	// contactWindow holds one heartbeat of a worker that the leader serves. A worker that it does not
@@ -33,6 +33,8 @@ type peerHealth struct {
 	WorkerCount int `json:"worker_count"`
 	// UnixSeconds is the coordinator's clock, or 0 from an earlier release.
 	UnixSeconds int64 `json:"unix_seconds,omitempty"`
+	// IsLeaderSlow is the result of latencyMonitor.isSlow.
+	IsLeaderSlow bool `json:"is_leader_slow,omitempty"`
 	// Rollback, unless empty, is the coordinator's proof of a rollback. A former leader can be the only one that has it.
 	Rollback string `json:"rollback,omitempty"`
 }
@@ -59,7 +61,7 @@ func (c *contactSet) countContacts() (count int) {
 func (s *Server) getHealth(context.Context, api.Empty) (peerHealth, error) {
 	return peerHealth{
 		HasFreeSpace: s.blobs.CheckFreeSpace() == nil, WorkerCount: s.workerContacts.countContacts(), UnixSeconds: time.Now().Unix(),
-		Rollback: s.describeRollback(),
+		Rollback: s.describeRollback(), IsLeaderSlow: s.latency.isSlow(s.getStatus().Leader),
 	}, nil
 }
 
@@ -132,6 +134,7 @@ func (s *Server) checkLeaderHealth(ctx context.Context, _ time.Duration) {
 		s.transferLeadership(ctx, slot, fmt.Sprintf("%d workers reach the leader, and %d ask a follower for it", ownCount, followerCount))
 	} else {
 		s.transferIfClockDiffers(ctx, replies)
+		s.transferIfSlow(ctx, s.getStatus().Members, replies)
 	}
 }
 

@@ -67,13 +67,26 @@ func (s *Server) completeUnit(ctx context.Context, request api.CompleteRequest) 
 	if err != nil {
 		return api.CompleteResponse{}, err
 	}
+	request.Result = request.Result.ApplyLimits() // A worker of engine version 6 has not.
+	request.ResultHash = api.HashResult(request.Result)
+	request.ConfirmedBy = ""
 	// Within one log a path names one unit, so this test holds until the commit. It is not part of the ledger, whose
 	// replay must not depend on how a later release encodes a unit.
 	if pending == nil || !pending.HasInputs(request.InputHash) {
 		s.metrics.discardedResults.Inc()
-		return api.CompleteResponse{}, nil
+		return api.CompleteResponse{}, s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+			current.CompareLateResult(&request)
+			return nil
+		})
 	}
-	request.Result = request.Result.ApplyLimits() // A worker of engine version 6 has not.
+	var isDecided bool
+	err = s.useScheduler(func(current *scheduler.Scheduler, _ *ledger.Ledger) error {
+		isDecided = current.JudgeResult(&request)
+		return nil
+	})
+	if err != nil || !isDecided {
+		return api.CompleteResponse{IsWithheld: true}, err
+	}
 	if err := s.admitResult(pending.Developer, request); err != nil {
 		return api.CompleteResponse{}, err
 	}

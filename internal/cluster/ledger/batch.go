@@ -31,6 +31,8 @@ type batch struct {
 	// Revision is the log index of the latest manifest, and Age a lower bound of the time since.
 	Revision uint64        `json:"revision"`
 	Age      time.Duration `json:"age,omitempty"`
+	// isShared means that a View may have the maps.
+	isShared bool
 }
 
 // entry is the state of one key. It stays after its removal, so that a delayed request cannot restore it.
@@ -49,10 +51,13 @@ func getEntryKey(pathHash, settings digest.Hash) string {
 
 func (j *Job) getBatchKey() batchKey { return batchKey{j.Developer, j.Batch} }
 
-func (b *batch) clone() *batch {
-	clone := *b
-	clone.Entries, clone.RequestRevisions = maps.Clone(b.Entries), maps.Clone(b.RequestRevisions)
-	return &clone
+// unshareMaps must precede each change of the maps of b.
+func (b *batch) unshareMaps() {
+	if b.isShared {
+		b.Entries = maps.Clone(b.Entries)
+		b.RequestRevisions = maps.Clone(b.RequestRevisions)
+		b.isShared = false
+	}
 }
 
 func (l *Ledger) ensureBatch(key batchKey, now time.Time) *batch {
@@ -154,6 +159,7 @@ func (l *Ledger) removeEntries(removal Removal) Effect {
 // setEntries replaces the entries with equal keys. A repeated request keeps the position of its first application,
 // so it undoes no later one.
 func (l *Ledger) setEntries(b *batch, requestKey string, entries map[string]entry) {
+	b.unshareMaps()
 	revision := cmp.Or(b.RequestRevisions[requestKey], l.Revision)
 	if requestKey != "" {
 		b.RequestRevisions[requestKey] = revision
@@ -179,6 +185,7 @@ func (l *Ledger) setEntries(b *batch, requestKey string, entries map[string]entr
 	}
 	for id, successor := range successors {
 		if record := l.jobsByID[id]; record != nil && record.ReplacedBy != successor {
+			l.views.saveJobs(record)
 			record.ReplacedBy, record.Revision = successor, l.Revision
 		}
 	}

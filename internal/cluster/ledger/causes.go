@@ -43,46 +43,48 @@ func addOccurrence(history api.CauseHistory, finding *report.Finding, occurrence
 
 // expireJobs removes the final jobs that finished before limit.
 func (l *Ledger) expireJobs(limit time.Time) {
-	l.removeJobs(
-		func(record *Job) bool { return record.Status.IsFinal() && record.FinishedAt.Before(limit) },
-		func(_ string, submittedAt time.Time) bool { return limit.Sub(submittedAt) > causeRetention },
-	)
+	_, retainedCauses := l.removeJobs(func(record *Job) bool { return record.Status.IsFinal() && record.FinishedAt.Before(limit) })
+	maps.DeleteFunc(l.ExpiredCauses, func(id string, history api.CauseHistory) bool {
+		return !retainedCauses[id] && limit.Sub(history.Last.SubmittedAt) > causeRetention
+	})
 }
 
-// removeJobs removes the expired jobs, and keeps the histories of their findings. isCauseExpired is asked about the causes
-// that no retained job has.
-func (l *Ledger) removeJobs(isExpired func(*Job) bool, isCauseExpired func(id string, lastSubmittedAt time.Time) bool) {
-	// A captured state shares the previous map.
+// removeJobs removes the expired jobs, and adds the histories of their findings to a new ExpiredCauses, which no view shares.
+// retainedCauses has the cause IDs of the other jobs.
+func (l *Ledger) removeJobs(isExpired func(*Job) bool) (removed []*Job, retainedCauses map[string]bool) {
+	retainedCauses = map[string]bool{}
+	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
+		if isExpired(record) {
+			removed = append(removed, record)
+			return true
+		}
+		for index := range record.Summary.Findings {
+			retainedCauses[record.Summary.Findings[index].GetCauseID()] = true
+		}
+		return false
+	})
 	causes := map[string]api.CauseHistory{}
 	maps.Copy(causes, l.ExpiredCauses)
-	isRetained := map[string]bool{}
-	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
+	for _, record := range removed {
 		occurrence := record.getOccurrence()
-		occurrence.IsExpired = isExpired(record)
+		occurrence.IsExpired = true
 		for _, finding := range record.listCauses() {
-			if occurrence.IsExpired {
-				causes[finding.GetCauseID()] = addOccurrence(causes[finding.GetCauseID()], finding, occurrence)
-			} else {
-				isRetained[finding.GetCauseID()] = true
-			}
+			causes[finding.GetCauseID()] = addOccurrence(causes[finding.GetCauseID()], finding, occurrence)
 		}
-		return occurrence.IsExpired
-	})
-	maps.DeleteFunc(causes, func(id string, history api.CauseHistory) bool {
-		return !isRetained[id] && isCauseExpired(id, history.Last.SubmittedAt)
-	})
+	}
 	l.ExpiredCauses = causes
-	l.buildIndexes()
+	l.unindexJobs(removed)
+	return removed, retainedCauses
 }
 
-// GetCauses answers a query. The result stays valid when the ledger changes.
-func (l *Ledger) GetCauses(query api.CauseQuery) []api.CauseHistory {
+// GetCauses answers a query.
+func (v *View) GetCauses(query api.CauseQuery) []api.CauseHistory {
 	histories := map[string]api.CauseHistory{}
 	for _, id := range query.IDs {
-		histories[id] = l.ExpiredCauses[id]
+		histories[id] = v.state.ExpiredCauses[id]
 	}
 	if len(query.IDs) == 0 {
-		maps.Copy(histories, l.ExpiredCauses)
+		maps.Copy(histories, v.state.ExpiredCauses)
 	}
 	addJob := func(id string, record *Job, finding *report.Finding) {
 		history, isSelected := histories[id]
@@ -94,7 +96,7 @@ func (l *Ledger) GetCauses(query api.CauseQuery) []api.CauseHistory {
 		}
 		histories[id] = addOccurrence(history, finding, record.getOccurrence())
 	}
-	for _, record := range l.Jobs {
+	for record := range v.iterateJobs {
 		for _, finding := range record.listCauses() {
 			addJob(finding.GetCauseID(), record, finding)
 		}

@@ -23,11 +23,12 @@ type Command struct {
 	Submit  *Submit  `json:"submit,omitempty"`
 	Removal *Removal `json:"removal,omitempty"`
 	// Start has the IDs of queued jobs of which a unit has been leased.
-	Start    []string             `json:"start,omitempty"`
-	Complete *api.CompleteRequest `json:"complete,omitempty"`
-	Abandon  *Abandon             `json:"abandon,omitempty"`
-	Control  *Control             `json:"control,omitempty"`
-	Aging    *Aging               `json:"aging,omitempty"`
+	Start       []string             `json:"start,omitempty"`
+	Complete    *api.CompleteRequest `json:"complete,omitempty"`
+	Abandon     *Abandon             `json:"abandon,omitempty"`
+	Repudiation *Repudiation         `json:"repudiation,omitempty"`
+	Control     *Control             `json:"control,omitempty"`
+	Aging       *Aging               `json:"aging,omitempty"`
 	// Expire removes the final jobs that finished before it. Only logs up to version3 have it.
 	Expire *time.Time         `json:"expire,omitempty"`
 	Drain  *api.DrainRequest  `json:"drain,omitempty"`
@@ -86,6 +87,11 @@ func DecodeCommand(data []byte) (command Command, err error) {
 
 // Apply executes the command at the log index revision, which is greater than all earlier ones.
 func (l *Ledger) Apply(revision uint64, command Command) Effect {
+	l.views.mutex.Lock()
+	defer l.views.mutex.Unlock()
+	if min(l.Version, command.Version) <= version8 { // Replays and migrations change any job.
+		l.views.saveJobs(l.Jobs...)
+	}
 	l.Revision = revision
 	l.recordLeadership(command.LeadershipID)
 	l.migrateState(command.Version)
@@ -115,6 +121,8 @@ func (l *Ledger) applyOperation(command Command) Effect {
 		return l.completeUnit(*command.Complete, command.Time, command.Version)
 	case command.Abandon != nil:
 		return l.abandonJob(*command.Abandon, command.Time)
+	case command.Repudiation != nil:
+		return l.repudiateResults(*command.Repudiation, command.Time)
 	case command.Control != nil:
 		return l.controlJobs(*command.Control, command.Time, command.Version)
 	case command.Aging != nil:
@@ -126,6 +134,7 @@ func (l *Ledger) applyOperation(command Command) Effect {
 		l.Draining[command.Drain.WorkerName] = true
 	case command.Drain != nil:
 		delete(l.Draining, command.Drain.WorkerName)
+		delete(l.DefectiveWorkers, command.Drain.WorkerName)
 	case command.Workers != nil:
 		l.recordWorkers(command.Workers, command.Time)
 	case command.Revoke != nil:

@@ -49,7 +49,7 @@ func (l *Ledger) controlJobs(control Control, now time.Time, version int) (effec
 			affected = append(affected, record)
 		} else if control.Status == report.Running && (record.Status == report.Cancelled || record.Status == report.Incomplete) {
 			isSelectedByBatch := version > version3 && !isNamed[record.ID]
-			if isSelectedByBatch && record.ReplacedBy != "" {
+			if isSelectedByBatch && record.ReplacedBy != "" || record.IsRepudiated {
 				continue
 			}
 			if record.IsObsolete {

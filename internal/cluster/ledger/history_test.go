@@ -29,7 +29,7 @@ func (l *testLedger) requireCurrentJobs(expected ...string) {
 			actual = append(actual, listed.Report.JobID)
 		}
 	}
-	if count := l.ListBatches()[0].JobCounts[report.Complete]; !slices.Equal(actual, expected) || count != len(expected) {
+	if count := l.OpenView().ListBatches()[0].JobCounts[report.Complete]; !slices.Equal(actual, expected) || count != len(expected) {
 		l.t.Fatalf("the batch counts %d jobs, and lists %v as current; expected %v", count, actual, expected)
 	}
 }
@@ -55,12 +55,12 @@ func TestHistoryOfACauseOutlastsItsJobs(t *testing.T) {
 	l.applyCommand(Command{Expire: new(l.now.Add(time.Second))})
 	l.submitVersion(2, api.Entry{}, report.Summary{Findings: report.Findings{{ID: "other"}}})
 	last := l.submitVersion(3, api.Entry{}, failed)
-	histories := l.GetCauses(api.CauseQuery{IDs: []string{"cause", "absent"}, ListsOccurrences: true})
+	histories := l.OpenView().GetCauses(api.CauseQuery{IDs: []string{"cause", "absent"}, ListsOccurrences: true})
 	if h := histories[0]; len(histories) != 1 || h.JobCount != 2 || h.First.JobID != first || h.First.Target != (digest.Hash{1}) ||
 		!h.First.IsExpired || h.Last.JobID != last || !slices.Equal(h.Occurrences, []api.Occurrence{h.Last}) {
 		t.Errorf("the histories are %+v, expected one from job %s to job %s", histories, first, last)
 	}
-	if l.applyCommand(Command{Expire: new(l.now.Add(causeRetention))}); len(l.GetCauses(api.CauseQuery{})) != 0 {
+	if l.applyCommand(Command{Expire: new(l.now.Add(causeRetention))}); len(l.OpenView().GetCauses(api.CauseQuery{})) != 0 {
 		t.Error("a history outlasted its retention")
 	}
 }

@@ -4,9 +4,10 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -42,12 +43,21 @@ type Job struct {
 	EngineVersion string `json:"engine_version,omitempty"`
 	// IsObsolete means that the units belong to an earlier engine. Such a job stays final.
 	IsObsolete bool `json:"is_obsolete,omitempty"`
-	// Age is a lower bound of the time since the job became final or was last submitted.
-	Age time.Duration `json:"age,omitempty"`
 	// Build is the hash of the program that computed all committed units. It is zero if they come from
 	// several builds, or if Spec is not hermetic.
 	Build digest.Hash `json:"build,omitzero"`
 
+	// UnconfirmedWorkers has the sorted names of the workers with a committed result that no other had confirmed.
+	UnconfirmedWorkers []string `json:"unconfirmed_workers,omitempty"`
+	// IsRepudiated means that a committed result may be wrong. Such a job stays incomplete.
+	IsRepudiated bool `json:"is_repudiated,omitempty"`
+
+	// An Aging reads the next three fields of all jobs, so they are adjacent.
+
+	// Revision is the log index of the last change.
+	Revision uint64 `json:"revision"`
+	// Age is a lower bound of the time since the job became final or was last submitted.
+	Age     time.Duration  `json:"age,omitempty"`
 	Status  report.Status  `json:"status"`
 	Error   string         `json:"error,omitempty"`
 	Summary report.Summary `json:"summary"`
@@ -56,8 +66,6 @@ type Job struct {
 	InlineBlobs        api.InlineBlobs `json:"inline_blobs,omitempty"`
 	CommittedUnitCount int64           `json:"committed_unit_count"`
 	ResumeCount        int             `json:"resume_count,omitempty"`
-	// Revision is the log index of the last change.
-	Revision uint64 `json:"revision"`
 }
 
 // state is the content of a snapshot.
@@ -69,6 +77,8 @@ type state struct {
 	// Revoked has the keys of api.RevokeRequest, and Draining has worker names.
 	Revoked  map[string]bool `json:"revoked"`
 	Draining map[string]bool `json:"draining"`
+	// DefectiveWorkers maps the name of a worker to the Repudiation.Reason for which it is suspended.
+	DefectiveWorkers map[string]string `json:"defective_workers,omitempty"`
 	// Batches is in order of creation.
 	Batches []*batch `json:"batches,omitempty"`
 	// Workers has the live workers by name, and WorkerLosses the latest loss of each name, oldest first.
@@ -91,17 +101,20 @@ type state struct {
 // Ledger is safe for concurrent readers, but not for a reader concurrent with Apply.
 type Ledger struct {
 	state
+	views viewSet
 
 	// The indexes are functions of state.
 	jobsByID     map[string]*Job
 	batchesByKey map[batchKey]*batch
+	// jobsByBatch has the jobs of each batch, in the order of Jobs.
+	jobsByBatch map[batchKey][]*Job
 	// jobsBySubmission has the jobs of batches. Of several with one key it has the last in Jobs.
 	jobsBySubmission map[submissionKey]*Job
 	// jobVersions is empty after version8.
 	jobVersions map[versionKey][]*Job
-	// completeJobs has a job for each key whose result is known. Of several it has the least ID, which
+	// completeJobs has the jobs of each key whose result is known. The one with the least ID is first, which
 	// does not depend on whether the index was built by commands or from a snapshot.
-	completeJobs map[resultKey]*Job
+	completeJobs map[resultKey][]*Job
 	// activeJobCounts counts the jobs that are not final, by developer.
 	activeJobCounts  map[string]int
 	activeJobCount   int
@@ -112,13 +125,14 @@ type Ledger struct {
 func New() *Ledger {
 	l := &Ledger{state: state{Revoked: map[string]bool{}, Draining: map[string]bool{}, Workers: map[string]api.Worker{}}}
 	l.Version = version8
+	l.DefectiveWorkers = map[string]string{}
 	l.buildIndexes()
 	return l
 }
 
 // Restore decodes the result of Capture.
 func Restore(snapshot []byte) (*Ledger, error) {
-	l := &Ledger{state: state{Workers: map[string]api.Worker{}}}
+	l := &Ledger{state: state{Workers: map[string]api.Worker{}, DefectiveWorkers: map[string]string{}}}
 	if err := codec.Unmarshal(snapshot, &l.state); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
@@ -131,34 +145,28 @@ func Restore(snapshot []byte) (*Ledger, error) {
 }
 
 // Capture returns a function that encodes the present state. It may run concurrently with Apply.
-func (l *Ledger) Capture() func() ([]byte, error) {
-	captured := l.cloneState()
-	return func() ([]byte, error) { return codec.Marshal(captured) }
-}
+func (l *Ledger) Capture() func() ([]byte, error) { return l.OpenView().encodeState }
 
-func (l *Ledger) cloneState() state {
-	captured := l.state
-	captured.Revoked, captured.Draining = maps.Clone(l.Revoked), maps.Clone(l.Draining)
-	captured.Workers, captured.WorkerLosses = maps.Clone(l.Workers), slices.Clone(l.WorkerLosses)
-	captured.ControlKeys, captured.SiblingGroups = slices.Clone(l.ControlKeys), slices.Clone(l.SiblingGroups)
-	captured.Declarations, captured.Batches = slices.Clone(l.Declarations), nil
-	captured.Leaderships = slices.Clone(l.Leaderships)
-	for _, b := range l.Batches {
-		captured.Batches = append(captured.Batches, b.clone())
+func (v *View) encodeState() ([]byte, error) {
+	snapshot := struct {
+		state
+		Jobs []cbor.RawMessage `json:"jobs"`
+	}{state: v.state}
+	for record := range v.iterateJobs {
+		encoded, err := codec.Marshal(record)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.Jobs = append(snapshot.Jobs, encoded)
 	}
-	captured.Jobs = make([]*Job, len(l.Jobs))
-	for index, record := range l.Jobs {
-		clone := *record // Summary.Merge copies on write.
-		clone.Tree, clone.InlineBlobs = record.Clone(), maps.Clone(record.InlineBlobs)
-		captured.Jobs[index] = &clone
-	}
-	return captured
+	return codec.Marshal(snapshot)
 }
 
 func (l *Ledger) buildIndexes() {
-	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey]*Job{}, map[string]int{}
+	l.jobsByID, l.completeJobs, l.activeJobCounts = map[string]*Job{}, map[resultKey][]*Job{}, map[string]int{}
 	l.jobVersions, l.activeJobCount, l.pendingUnitCount = map[versionKey][]*Job{}, 0, 0
 	l.jobsBySubmission = map[submissionKey]*Job{}
+	l.jobsByBatch = map[batchKey][]*Job{}
 	for _, record := range l.Jobs {
 		l.indexNewJob(record)
 	}
@@ -171,27 +179,80 @@ func (l *Ledger) buildIndexes() {
 func (l *Ledger) indexNewJob(record *Job) {
 	l.jobsByID[record.ID] = record
 	if record.Batch != "" {
-		l.jobsBySubmission[submissionKey{record.getBatchKey(), record.Name, record.Spec}] = record
+		l.jobsBySubmission[record.getSubmissionKey()] = record
+		l.jobsByBatch[record.getBatchKey()] = append(l.jobsByBatch[record.getBatchKey()], record)
 	}
 	l.indexJobVersion(record)
 	l.indexJob(record, +1)
 }
 
+// unindexJobs follows the removal of final jobs from Jobs.
+func (l *Ledger) unindexJobs(removed []*Job) {
+	if l.Version <= version8 {
+		l.buildIndexes()
+		return
+	}
+	staleResults, staleBatches := map[resultKey]bool{}, map[batchKey]bool{}
+	for _, record := range removed {
+		delete(l.jobsByID, record.ID)
+		delete(l.jobsBySubmission, record.getSubmissionKey())
+		staleBatches[record.getBatchKey()] = true
+		staleResults[resultKey{record.Spec, record.Build}] = true
+	}
+	for key := range staleBatches {
+		remaining := slices.DeleteFunc(l.jobsByBatch[key], func(record *Job) bool { return l.jobsByID[record.ID] != record })
+		l.jobsByBatch[key] = remaining
+		if len(remaining) == 0 {
+			delete(l.jobsByBatch, key)
+		}
+		for _, record := range remaining {
+			l.jobsBySubmission[record.getSubmissionKey()] = record
+		}
+	}
+	l.unindexResults(staleResults)
+}
+
+// unindexResults removes the jobs from completeJobs that have had one of keys, and are now gone or no longer complete.
+func (l *Ledger) unindexResults(keys map[resultKey]bool) {
+	for key := range keys {
+		records := l.completeJobs[key]
+		delete(l.completeJobs, key)
+		for _, record := range records {
+			if l.jobsByID[record.ID] == record && record.Status == report.Complete {
+				l.indexJob(record, +1)
+			}
+		}
+	}
+}
+
+// findResult returns the job whose result one with key would reuse, or nil.
+func (l *Ledger) findResult(key resultKey) *Job {
+	if records := l.completeJobs[key]; len(records) > 0 {
+		return records[0]
+	}
+	return nil
+}
+
 // indexJob adds the job to the indexes that depend on its status and its pending units, or with a sign
-// of -1 removes it. A complete job never changes, so it is never removed.
+// of -1 removes it. Only unindexResults removes a complete job.
 func (l *Ledger) indexJob(record *Job, sign int) {
 	key := resultKey{record.Spec, record.Build}
 	if !record.Status.IsFinal() {
 		l.activeJobCounts[record.Developer] += sign
 		l.activeJobCount += sign
 		l.pendingUnitCount += sign * len(record.Pending)
-	} else if known := l.completeJobs[key]; record.Status == report.Complete && (known == nil || record.ID < known.ID) {
-		l.completeJobs[key] = record
+	} else if sign > 0 && record.Status == report.Complete {
+		records := append(l.completeJobs[key], record)
+		if last := len(records) - 1; record.ID < records[0].ID {
+			records[0], records[last] = records[last], records[0]
+		}
+		l.completeJobs[key] = records
 	}
 }
 
 // modifyJob runs change, and keeps the indexes, the revision and the finishing time consistent with it.
 func (l *Ledger) modifyJob(record *Job, now time.Time, change func()) {
+	l.views.saveJobs(record)
 	l.indexJob(record, -1)
 	change()
 	record.Revision, record.FinishedAt, record.Age = l.Revision, time.Time{}, 0

@@ -203,7 +203,7 @@ func TestRetentionKeepsBlobsOfRetainedJobs(t *testing.T) {
 	if l.jobsByID[expired] != nil || l.jobsByID[source] != nil || l.jobsByID[running] == nil || len(l.Jobs) != 3 {
 		t.Fatalf("the retained jobs are %v", l.jobsByID)
 	}
-	live := slices.SortedFunc(slices.Values(l.ListLiveBlobs()), func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
+	live := slices.SortedFunc(slices.Values(l.OpenView().ListLiveBlobs()), func(a, b digest.Hash) int { return bytes.Compare(a[:], b[:]) })
 	if expected := []digest.Hash{{2}, {3}, {4}, {5}, {6}}; !slices.Equal(live, expected) {
 		t.Fatalf("live blobs are %v, expected %v", live, expected)
 	}
@@ -233,7 +233,7 @@ func TestQueries(t *testing.T) {
 	if _, err := l.GetJobs(api.JobQuery{JobSelection: api.JobSelection{Batch: "day"}}, "ada"); !api.HasCode(err, api.NotFound) {
 		t.Errorf("an unknown batch gave the error %v", err)
 	}
-	if batches := l.ListBatches(); len(batches) != 2 || batches[1].JobCounts[report.Complete] != 1 ||
+	if batches := l.OpenView().ListBatches(); len(batches) != 2 || batches[1].JobCounts[report.Complete] != 1 ||
 		batches[1].JobCounts[report.Queued] != 1 {
 		t.Errorf("batches are %+v", batches)
 	}

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
 // formatVersion is the version of snapshots and of commands. The fields that an earlier version lacks decode as zero.
-const formatVersion, oldestFormatVersion = 9, 1
+const formatVersion, oldestFormatVersion = 10, 1
 
 // A stored command must keep its effect, because later ones depend on which jobs exist. Each constant is the last
 // version whose commands have some behavior; the files version8*.go replay those.
@@ -19,6 +18,7 @@ const (
 	version5 = 5 // A Submit adds no siblingGroup.
 	version6 = 6 // An Aging takes a job with report.SkippedScenarios for a passed one.
 	version8 = 8 // A batch has no entries.
+	version9 = 9 // A job does not record its workers.
 )
 
 // migrations converts the state. Each function applies to the versions up to lastVersion.
@@ -83,6 +83,7 @@ func (l *Ledger) upgradeEngine(release Release, now time.Time) (effect Effect) {
 		if !hasRetiredAll && !l.HasRetired(record.EngineVersion) {
 			continue
 		}
+		l.views.saveJobs(record)
 		record.IsObsolete = len(record.Pending) > 0
 		if !record.Status.IsFinal() {
 			effect.Finished = append(effect.Finished, record)
@@ -109,23 +110,12 @@ func (l *Ledger) endObsoleteJob(record *Job, now time.Time) (created []*Job) {
 	return created
 }
 
-// repeatJob adds a job that takes the entries of record. Admission does not apply, because record ends.
+// repeatJob adds a successor of record with the cluster's engine.
 func (l *Ledger) repeatJob(record *Job, id string, now time.Time) *Job {
-	successor := &Job{
-		ID: id, Name: record.Name, Developer: record.Developer, Batch: record.Batch, Session: record.Session, Spec: record.Spec,
-		Cost: record.Cost, SubmittedAt: now, ReplacedBy: record.ReplacedBy, EngineVersion: l.EngineVersion,
-		Status: report.Queued, Tree: job.NewTree(), Revision: l.Revision, JobAttributes: record.JobAttributes,
-	}
-	successor.Spec.EngineVersion, successor.Spec.Continuation = l.EngineVersion, digest.Hash{}
-	l.Jobs = append(l.Jobs, successor)
-	l.indexNewJob(successor)
-	if b := l.batchesByKey[record.getBatchKey()]; b != nil {
-		for key, current := range b.Entries {
-			if current.JobID == record.ID {
-				current.JobID, record.ReplacedBy = successor.ID, successor.ID
-				b.Entries[key] = current
-			}
-		}
-	}
+	successor := record.newSuccessor(id, now, l.Revision)
+	successor.EngineVersion = l.EngineVersion
+	successor.Spec.EngineVersion = l.EngineVersion
+	successor.Spec.Continuation = digest.Hash{}
+	l.addSuccessor(record, successor)
 	return successor
 }

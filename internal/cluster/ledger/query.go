@@ -13,6 +13,9 @@ import (
 
 // GetJobs answers a query from developer. The result stays valid when the ledger changes.
 func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, error) {
+	if query.IsPaged && query.SelectsAllJobs() {
+		return l.getPage(query, developer)
+	}
 	selected, failure := l.selectJobs(query.JobSelection, developer, query.AcceptsReplacedBatch)
 	if failure != nil {
 		return api.JobList{}, failure
@@ -27,6 +30,29 @@ func (l *Ledger) GetJobs(query api.JobQuery, developer string) (api.JobList, err
 		}
 	}
 	list.HasNewManifest = slices.ContainsFunc(batches, func(b *batch) bool { return b.Revision > query.ChangedAfter })
+	return list, nil
+}
+
+// getPage answers a query with IsPaged.
+func (l *Ledger) getPage(query api.JobQuery, caller string) (api.JobList, error) {
+	const pageLength = 2048
+	start := 0
+	if query.PageStart != "" {
+		if start = slices.Index(l.Jobs, l.jobsByID[query.PageStart]); start < 0 {
+			return api.JobList{}, api.NewError(api.NotFound, "job %.100q has passed its retention time", query.PageStart)
+		}
+	}
+	var selected []*Job
+	owner, remaining := cmp.Or(query.Developer, caller), l.Jobs[start:]
+	for ; len(remaining) > 0 && len(selected) < pageLength; remaining = remaining[1:] {
+		if owner == api.AllDevelopers || remaining[0].Developer == owner {
+			selected = append(selected, remaining[0])
+		}
+	}
+	list := l.listJobs(selected, query)
+	if len(remaining) > 0 {
+		list.NextPageStart = remaining[0].ID
+	}
 	return list, nil
 }
 
@@ -47,7 +73,11 @@ func (l *Ledger) selectJobs(selection api.JobSelection, caller string, acceptsRe
 		return selected, nil
 	}
 	owner, isFound := cmp.Or(selection.Developer, caller), false
-	for _, record := range l.Jobs {
+	candidates := l.Jobs
+	if selection.Batch != "" && owner != api.AllDevelopers {
+		candidates = l.jobsByBatch[batchKey{owner, selection.Batch}]
+	}
+	for _, record := range candidates {
 		if (selection.Batch == "" || record.Batch == selection.Batch) && (owner == api.AllDevelopers || record.Developer == owner) {
 			isFound = isFound || acceptsReplacedBatch || record.ReplacedBy == "" // A replaced job can outlast the rest of its batch.
 			if !isSelected[record] {
@@ -92,10 +122,10 @@ func (l *Ledger) listJobs(records []*Job, query api.JobQuery) api.JobList {
 }
 
 // ListBatches returns the batches of all developers, newest first.
-func (l *Ledger) ListBatches() []api.Batch {
+func (v *View) ListBatches() []api.Batch {
 	var batches []api.Batch
 	indexes := map[[2]string]int{}
-	for _, record := range l.Jobs {
+	for record := range v.iterateJobs {
 		key := [2]string{record.Developer, record.Batch}
 		index, isKnown := indexes[key]
 		if !isKnown {
@@ -121,7 +151,7 @@ func (l *Ledger) ListBatches() []api.Batch {
 			batches[index].FailedJobCount++
 		}
 	}
-	for _, b := range l.Batches {
+	for _, b := range v.state.Batches {
 		rejectionCount := len(listRejections(b))
 		if rejectionCount == 0 {
 			continue
@@ -141,9 +171,9 @@ func (l *Ledger) ListBatches() []api.Batch {
 }
 
 // ListLiveBlobs returns the blobs that a retained job may still need, to run, to resume or to replay a witness.
-func (l *Ledger) ListLiveBlobs() []digest.Hash {
+func (v *View) ListLiveBlobs() []digest.Hash {
 	live := map[digest.Hash]bool{}
-	for _, record := range l.Jobs {
+	for record := range v.iterateJobs {
 		live[record.Spec.Trace], live[record.Spec.Target], live[record.Spec.Continuation] = true, true, true
 		for _, hash := range record.listOutputBlobs() {
 			live[hash] = true

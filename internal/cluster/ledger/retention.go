@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
 // Aging adds monotonic time to the ages of the batches and the final jobs, and removes those past retention.
@@ -19,7 +21,7 @@ type Aging struct {
 func (l *Ledger) NeedsAging() bool { return len(l.Jobs) > l.activeJobCount || len(l.Batches) > 0 }
 
 func (a Aging) isPastRetention(record *Job) bool {
-	return record.Status.IsFinal() && record.Age >= a.Retention
+	return record.Age >= a.Retention && record.Status.IsFinal()
 }
 
 func (l *Ledger) ageJobs(aging Aging, version int) Effect {
@@ -28,6 +30,7 @@ func (l *Ledger) ageJobs(aging Aging, version int) Effect {
 	}
 	l.AgingRevision = l.Revision
 	l.Uptime += aging.Elapsed
+	l.views.saveAges()
 	for _, record := range l.Jobs {
 		if record.Status.IsFinal() && record.Revision <= aging.Revision {
 			record.Age += aging.Elapsed
@@ -44,17 +47,12 @@ func (l *Ledger) ageJobs(aging Aging, version int) Effect {
 
 // expireBatches removes each batch whose latest manifest and current jobs are all past retention.
 func (l *Ledger) expireBatches(aging Aging) {
-	isRetained := map[batchKey]bool{}
-	for _, record := range l.Jobs {
-		if record.ReplacedBy == "" && !aging.isPastRetention(record) {
-			isRetained[record.getBatchKey()] = true
-		}
-	}
+	isRetained := func(record *Job) bool { return record.ReplacedBy == "" && !aging.isPastRetention(record) }
 	for key, b := range l.batchesByKey {
 		if b.Revision <= aging.Revision {
 			b.Age += aging.Elapsed
 		}
-		if b.Age >= aging.Retention && !isRetained[key] {
+		if b.Age >= aging.Retention && !slices.ContainsFunc(l.jobsByBatch[key], isRetained) {
 			delete(l.batchesByKey, key)
 		}
 	}
@@ -65,17 +63,20 @@ func (l *Ledger) removeExpiredJobs(isExpired func(*Job) bool) Effect {
 	if !slices.ContainsFunc(l.Jobs, isExpired) {
 		return Effect{}
 	}
-	jobCount := len(l.Jobs)
-	// A captured state shares the previous map.
+	// A view shares the previous map.
 	uptimes := map[string]time.Duration{}
 	maps.Copy(uptimes, l.CauseUptimes)
-	for _, record := range l.Jobs {
-		for _, finding := range record.Summary.Findings {
+	removed, retainedCauses := l.removeJobs(isExpired)
+	for id := range retainedCauses {
+		uptimes[id] = l.Uptime
+	}
+	for _, record := range removed {
+		for _, finding := range record.listCauses() {
 			uptimes[finding.GetCauseID()] = l.Uptime
 		}
 	}
 	maps.DeleteFunc(uptimes, func(_ string, uptime time.Duration) bool { return l.Uptime-uptime > causeRetention })
 	l.CauseUptimes = uptimes
-	l.removeJobs(isExpired, func(id string, _ time.Time) bool { return l.Uptime-uptimes[id] > causeRetention })
-	return Effect{ExpiredJobCount: jobCount - len(l.Jobs)}
+	maps.DeleteFunc(l.ExpiredCauses, func(id string, _ api.CauseHistory) bool { return l.Uptime-uptimes[id] > causeRetention })
+	return Effect{ExpiredJobCount: len(removed)}
 }

@@ -30,24 +30,21 @@ type Sizes struct {
 	Excess map[string]int64
 }
 
-// CaptureSizes returns a function that measures the present state. It may run concurrently with Apply.
-func (l *Ledger) CaptureSizes() func() Sizes {
-	captured := l.cloneState()
-	return func() Sizes {
-		sizes := Sizes{Excess: map[string]int64{}}
-		addRecord := func(developer string, record any, allowance int64) {
-			size := int64(len(codec.MustMarshal(record)))
-			sizes.Total += size
-			sizes.Excess[developer] += max(size-allowance, 0)
-		}
-		for _, record := range captured.Jobs {
-			addRecord(record.Developer, record, ordinaryJobBytes)
-		}
-		for _, b := range captured.Batches {
-			addRecord(b.Developer, b, 0)
-		}
-		return sizes
+// MeasureSizes encodes all jobs and batches.
+func (v *View) MeasureSizes() Sizes {
+	sizes := Sizes{Excess: map[string]int64{}}
+	addRecord := func(developer string, record any, allowance int64) {
+		size := int64(len(codec.MustMarshal(record)))
+		sizes.Total += size
+		sizes.Excess[developer] += max(size-allowance, 0)
 	}
+	for record := range v.iterateJobs {
+		addRecord(record.Developer, record, ordinaryJobBytes)
+	}
+	for _, b := range v.state.Batches {
+		addRecord(b.Developer, b, 0)
+	}
+	return sizes
 }
 
 // EstimateCopiedBytes bounds what the new jobs of submit add to the ledger beyond the size of its request. Each has a copy of
@@ -55,10 +52,10 @@ func (l *Ledger) CaptureSizes() func() Sizes {
 func (l *Ledger) EstimateCopiedBytes(developer string, request api.SubmitRequest, build digest.Hash) (totalBytes, excessBytes int64) {
 	submit, resultSizes := Submit{Developer: developer, Request: request}, map[*Job]int{nil: 0}
 	for index, submission := range request.Submissions {
-		if l.jobsByID[l.findLatestID(submit, index)] != nil { // The successor of a damaged job reuses no result.
+		if existing := l.jobsByID[l.findLatestID(submit, index)]; existing != nil && !existing.needsSuccessor(request) { // The successor of a damaged job reuses no result.
 			continue
 		}
-		source := l.completeJobs[resultKey{submission.Spec, build}]
+		source := l.findResult(resultKey{submission.Spec, build})
 		if _, isMeasured := resultSizes[source]; !isMeasured {
 			resultSizes[source] = len(codec.MustMarshal(source.Summary))
 		}

@@ -64,7 +64,7 @@ func (s Submit) getJobID(index int) string {
 	return digest.HashBytes(identity).String()[:jobIDLength]
 }
 
-// deriveNextID returns the ID of the job that takes the place of a damaged one.
+// deriveNextID returns the ID of the job that takes the place of a damaged or repeated one.
 func deriveNextID(id string) string {
 	return digest.HashBytes([]byte("damaged " + id)).String()[:jobIDLength]
 }
@@ -75,6 +75,8 @@ type submissionKey struct {
 	jobName string
 	spec    job.Spec
 }
+
+func (j *Job) getSubmissionKey() submissionKey { return submissionKey{j.getBatchKey(), j.Name, j.Spec} }
 
 // findLatestID returns the ID of the latest job of a submission, or that of its first one if it has none.
 func (l *Ledger) findLatestID(submit Submit, index int) string {
@@ -101,13 +103,18 @@ func (l *Ledger) ListExistingBlobs(developer string, request api.SubmitRequest) 
 	return blobs
 }
 
+// needsSuccessor reports whether request makes a new job although it equals j, which may be nil. A retry has the same session.
+func (j *Job) needsSuccessor(request api.SubmitRequest) bool {
+	return j != nil && j.Session != request.Session && (j.IsRepudiated || request.PreventsReuse())
+}
+
 func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect Effect) {
 	request := submit.Request
 	effect.Submitted = make([]api.SubmitResult, len(request.Submissions))
 	isCreated := make([]bool, len(request.Submissions))
 	for index, submission := range request.Submissions {
 		id := l.findLatestID(submit, index)
-		if submit.DamagedJobIDs[id] {
+		if submit.DamagedJobIDs[id] || l.jobsByID[id].needsSuccessor(request) {
 			id = deriveNextID(id)
 		}
 		rejection, existing := submit.Rejections[index], l.jobsByID[id]
@@ -116,6 +123,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 			if existing.Spec != submission.Spec || existing.Developer != submit.Developer {
 				rejection = api.NewError(api.Invalid, "job ID %s of %q collides with another job; use another batch name", id, submission.Name)
 			} else if version > version3 {
+				l.views.saveJobs(existing)
 				existing.Revision, existing.Age = l.Revision, 0
 			}
 		} else if rejection == nil {
@@ -130,8 +138,8 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 			if version > version3 {
 				record.EngineVersion = request.EngineVersion
 			}
-			source := l.completeJobs[resultKey{record.Spec, submit.Build}]
-			if slices.Contains(submit.Recomputations, index) {
+			source := l.findResult(resultKey{record.Spec, submit.Build})
+			if slices.Contains(submit.Recomputations, index) || request.PreventsReuse() {
 				source = nil
 			}
 			rejection = l.addJob(record, source, submit.Limits)
@@ -155,7 +163,7 @@ func (l *Ledger) submitJobs(submit Submit, now time.Time, version int) (effect E
 
 // ListReusedBlobs returns the blobs of the result that a new job with spec would reuse, if any.
 func (l *Ledger) ListReusedBlobs(spec job.Spec, build digest.Hash) []digest.Hash {
-	if source := l.completeJobs[resultKey{spec, build}]; source != nil {
+	if source := l.findResult(resultKey{spec, build}); source != nil {
 		return source.Summary.ListBlobs()
 	}
 	return nil
@@ -169,6 +177,7 @@ func (l *Ledger) addJob(record, source *Job, limits Limits) *api.Error {
 	if source != nil {
 		record.Status, record.FinishedAt, record.ReusedFrom = report.Complete, record.SubmittedAt, cmp.Or(source.ReusedFrom, source.ID)
 		record.Summary, record.Build = source.Summary, source.Build
+		record.UnconfirmedWorkers = source.UnconfirmedWorkers
 		record.Summary.Statistics = report.Statistics{}
 	} else {
 		if refusal := l.admitWork(record.Developer, 1, limits); refusal != nil {

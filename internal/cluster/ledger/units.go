@@ -69,7 +69,7 @@ func (l *Ledger) startJobs(jobIDs []string, now time.Time) {
 // replaced by its children and its summary is added. A path never becomes pending a second time.
 func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time, version int) (effect Effect) {
 	id := request.ID
-	if !l.IsPending(id) {
+	if !l.IsPending(id) || l.DefectiveWorkers[request.WorkerName] != "" && request.ConfirmedBy == "" {
 		return effect
 	}
 	effect.Committed = &id
@@ -82,6 +82,9 @@ func (l *Ledger) completeUnit(request api.CompleteRequest, now time.Time, versio
 			record.Build = digest.Hash{}
 		}
 		record.CommittedUnitCount++
+		if version > version9 {
+			record.recordCommitter(&request)
+		}
 		transition := record.ApplyResult(&record.Summary, id.Path, request.Result)
 		record.Status, record.Error, effect.Children = transition.Status, transition.Error, transition.AddedPaths
 		if record.Status.IsFinal() {

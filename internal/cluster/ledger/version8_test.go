@@ -104,7 +104,7 @@ func TestOnlyCountedTimeExpiresJobs(t *testing.T) {
 	l.advanceHours(9)
 	l.requireBatch(id)
 	l.advanceHours(1)
-	if l.requireBatch(); len(l.GetCauses(api.CauseQuery{})) != 1 {
+	if l.requireBatch(); len(l.OpenView().GetCauses(api.CauseQuery{})) != 1 {
 		t.Error("the history of the cause has expired with its job")
 	}
 }

@@ -38,7 +38,7 @@ func (w *worker) getTargetAffinity(target digest.Hash) int {
 
 // getAffinity ranks a job by what the worker need not fetch or start for it.
 func (w *worker) getAffinity(active *activeJob) int {
-	if !w.hasEngine(active) || active.failedWorkers[w.name] || active.readyUnits.Front().Value.(*unit).errorWorkerName == w.name {
+	if next := active.getNextUnit(); !w.hasEngine(active) || active.failedWorkers[w.name] || next.errorWorkerName == w.name || next.hasCopyOn(w) {
 		return -1
 	}
 	affinity := 3 * w.getTargetAffinity(active.record.Spec.Target)
@@ -62,7 +62,7 @@ func (s *Scheduler) findIdleHolder(active *activeJob) (best *worker) {
 			if index > 0 && bestAffinity >= lastTargetAffinity { // Without the trace, no worker has more.
 				break
 			}
-			if w.idleElement == nil {
+			if w.idleElement == nil || w.isSlow {
 				continue
 			}
 			if affinity := w.getAffinity(active); affinity > bestAffinity && s.isAvailable(w) {
@@ -139,15 +139,15 @@ func (s *Scheduler) assignTarget(w *worker, target digest.Hash) {
 // grantQueuedUnits fills the queue of a worker whose slots are all in use, so that it fetches the next unit's blobs
 // meanwhile. A queued unit may wait behind a long one, so it must be one that would otherwise wait at the leader.
 func (s *Scheduler) grantQueuedUnits(w *worker) {
-	if s.now < max(s.heldUntil, w.awaitsCommitsUntil) || s.idleWorkers.Len() > 0 || !s.isAvailable(w) ||
+	if s.now < max(s.heldUntil, w.awaitsCommitsUntil) || s.idleWorkers.Len() > 0 || !s.isAvailable(w) || w.isSlow || w.audit != nil ||
 		len(w.leases) > 0 && s.now-w.leases[0].grantedAt >= api.QueueTimeout*3/4 {
 		return
 	}
 	for len(w.request.response.Grants) < w.request.unitCount+w.request.queueCount && s.readyUnitCount > len(s.workers)*w.slotCount {
 		session := s.selectSession(&s.root, w)
-		u := w.selectJob(session.readyJobs).readyUnits.Front().Value.(*unit)
+		u := w.selectJob(session.readyJobs).getNextUnit()
 		// A session with few jobs waits for their critical paths, and for fair shares its first slots must be free ones.
-		if session.readyJobCount < 3 || session.leaseCount == 0 || s.needsEligibilityTest(u) {
+		if session.readyJobCount < 3 || session.leaseCount == 0 || s.needsEligibilityTest(u) || u.hasCopies() && !s.newEligibilityTest(u)(w) {
 			return
 		}
 		s.grantUnit(u, w)

@@ -91,8 +91,8 @@ func TestInlineBlobLastsAsLongAsItsUnits(t *testing.T) {
 	l.advanceTime(announcementPeriod)
 	var grant api.Grant
 	_, err = l.Scheduler.RequestUnits(api.LeaseRequest{UnitCount: 1}, func(response api.LeaseResponse) { grant = response.Grants[0] })
-	if l.requireNoError(err); string(grant.InlineBlobs[hash]) != "content" || slices.Contains(l.Ledger.ListLiveBlobs(), hash) {
-		t.Errorf("the grant has %q, and the storage nodes must keep %v", grant.InlineBlobs, l.Ledger.ListLiveBlobs())
+	if l.requireNoError(err); string(grant.InlineBlobs[hash]) != "content" || slices.Contains(l.Ledger.OpenView().ListLiveBlobs(), hash) {
+		t.Errorf("the grant has %q, and the storage nodes must keep %v", grant.InlineBlobs, l.Ledger.OpenView().ListLiveBlobs())
 	}
 	if l.applyCommand(ledger.Command{Complete: &api.CompleteRequest{ID: grant.ID}}); l.Ledger.Jobs[0].InlineBlobs != nil {
 		t.Error("the complete job has kept its inline blobs")

@@ -41,7 +41,7 @@ func (s *Scheduler) findLargestInput(u *unit) (largest digest.Hash, fetchDuratio
 // It returns nil after it has delayed u instead.
 func (s *Scheduler) selectWorkerOrDelay(u *unit, candidate *worker) *worker {
 	hash, fetchDuration := s.findLargestInput(u)
-	if fetchDuration == 0 || candidate.blobs[hash] || s.needsEligibilityTest(u) || u.lossCount+len(u.leases) > 0 {
+	if fetchDuration == 0 || candidate.blobs[hash] || s.needsEligibilityTest(u) || u.lossCount > 0 || u.hasCopies() {
 		return candidate
 	}
 	slotCount, waitingCount := 0, 1

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
 // lease records that a worker runs a unit.
@@ -11,6 +13,12 @@ type lease struct {
 	worker                   *worker
 	grantedAt, renewedAt     time.Duration
 	isExpedited, isPreempted bool
+	// isDuplicated means that the lease has been a straggler. With isOverdue, its unit needs another copy although no worker is idle.
+	isDuplicated, isOverdue bool
+	// isCommitting means that the worker's result has been proposed.
+	isCommitting bool
+	// grant is nil if the lease was adopted.
+	grant *api.Grant
 }
 
 func (u *unit) findLease(w *worker) *lease {
@@ -20,15 +28,16 @@ func (u *unit) findLease(w *worker) *lease {
 	return nil
 }
 
-func (s *Scheduler) addLease(u *unit, w *worker) {
+func (s *Scheduler) addLease(u *unit, w *worker) *lease {
 	s.dequeueUnit(u)
 	l := &lease{unit: u, worker: w, grantedAt: s.now, renewedAt: s.now}
 	u.leases, w.leases = append(u.leases, l), append(w.leases, l)
 	u.job.addLeases(+1, 0)
-	u.job.servedAt = s.now
+	u.job.recordGrant(s.now)
 	if !u.job.isStarted {
 		u.job.isStarted, s.started = true, append(s.started, u.job.record.ID)
 	}
+	return l
 }
 
 func (s *Scheduler) removeLease(l *lease) {
@@ -57,8 +66,6 @@ func (s *Scheduler) releaseLeases(w *worker, isSelected func(*lease) bool) {
 	}
 }
 
-func (l *lease) isLive() bool { return !l.worker.isSilent }
-
 // setSilence offers the units of a worker to the others, or withdraws those that none has taken.
 func (s *Scheduler) setSilence(w *worker, isSilent bool) {
 	if w.isSilent == isSilent {
@@ -66,10 +73,6 @@ func (s *Scheduler) setSilence(w *worker, isSilent bool) {
 	}
 	w.isSilent = isSilent
 	for _, l := range w.leases {
-		if isSilent {
-			s.enqueueUnit(l.unit)
-		} else {
-			s.dequeueUnit(l.unit)
-		}
+		s.updateReadiness(l.unit)
 	}
 }

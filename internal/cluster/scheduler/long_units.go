@@ -27,7 +27,7 @@ func (s *Scheduler) preemptForShortJobs() {
 		}
 		if slices.ContainsFunc(session.readyJobs, func(waiting *activeJob) bool {
 			return !waiting.hasLongUnits && !slices.ContainsFunc(leases, func(l *lease) bool { return l.unit.job == waiting }) &&
-				victim.worker.hasEngine(waiting) && s.newEligibilityTest(waiting.readyUnits.Front().Value.(*unit))(victim.worker)
+				victim.worker.hasEngine(waiting) && s.newEligibilityTest(waiting.getNextUnit())(victim.worker)
 		}) {
 			victim.unit.job.hasLongUnits = true
 			slices.SortFunc(session.readyJobs, compareJobs)

@@ -6,6 +6,7 @@ import "lakemoor.example/crashcut/internal/cluster/ledger"
 // follows the ledger. It is not safe for concurrent use.
 type Machine struct {
 	Ledger *ledger.Ledger
+	Policy Policy
 	// Scheduler is nil unless the coordinator leads.
 	Scheduler *Scheduler
 }
@@ -23,6 +24,9 @@ func (m *Machine) Apply(index uint64, data []byte) (any, error) {
 	if m.Scheduler != nil {
 		if command.Complete != nil {
 			m.Scheduler.recordSuccess(command.Complete)
+		}
+		if effect.Committed != nil {
+			m.Scheduler.recordCommit(m.Scheduler.findUnit(*effect.Committed), command.Complete)
 		}
 		m.Scheduler.ObserveEffect(effect)
 	}
@@ -44,7 +48,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 // SetLeading creates or discards the scheduler.
 func (m *Machine) SetLeading(isLeading bool) {
 	if isLeading {
-		m.Scheduler = New(m.Ledger)
+		m.Scheduler = New(m.Ledger, m.Policy)
 	} else {
 		m.Scheduler.cancelRequests()
 		m.Scheduler = nil

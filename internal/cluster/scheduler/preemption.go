@@ -142,7 +142,7 @@ func (s *Scheduler) rebalanceChildren(parent *share, engine string, overdue []*l
 			if victim := s.selectVictim(child, waiting, overdue, entitlement, turn); victim != nil {
 				s.preemptLease(victim, parent.findChild(victim))
 				s.nextPreemptionAt = s.now + min(preemptionInterval, turn)
-			} else if len(waiting.job.failedWorkers) == 0 {
+			} else if len(waiting.job.failedWorkers) == 0 && !waiting.hasCopies() {
 				break // Every worker was eligible, so there is no victim for the other units either.
 			}
 		}

@@ -38,9 +38,9 @@ func (s *Scheduler) listWorkerChanges() (changes []api.Worker) {
 	}
 	slices.SortFunc(changes, func(a, b api.Worker) int { return strings.Compare(a.Name, b.Name) })
 	for _, w := range s.workers {
-		if known, isKnown := s.ledger.Workers[w.name]; !isKnown || known.Incarnation != w.incarnation {
+		if known, isKnown := s.ledger.Workers[w.name]; !isKnown || known.Incarnation != w.incarnation || known.IsTrusted != w.hasTrust {
 			changes = append(changes, api.Worker{
-				Name: w.name, Address: w.address, Incarnation: w.incarnation, SlotCount: w.slotCount, Running: []api.UnitID{},
+				Name: w.name, Address: w.address, Incarnation: w.incarnation, SlotCount: w.slotCount, Running: []api.UnitID{}, IsTrusted: w.hasTrust,
 			})
 		}
 	}

@@ -345,11 +345,11 @@ func TestStragglerRunsTwiceAndLoserIsStopped(t *testing.T) {
 	for _, name := range []string{"slow", "second", "third"} {
 		l.pollUnits(name, 1)
 	}
-	l.advanceTime(stragglerAge - time.Second)
+	l.advanceTime(initialStragglerAge - time.Second)
 	if len(l.workers["second"].Running) != 0 {
 		t.Fatal("a young unit was duplicated")
 	}
-	l.advanceTime(3 * stragglerAge)
+	l.advanceTime(9 * initialStragglerAge)
 	if counts := []int{
 		len(l.workers["slow"].Running),
 		len(l.workers["second"].Running),
@@ -371,7 +371,7 @@ func TestDuplicatesLeaveWorkersForNewJobs(t *testing.T) {
 	l.requireGrants("slow", l.submitJob("ada", "night", 2), l.submitJob("ada", "night", 1))
 	l.pollUnits("a", 1)
 	l.pollUnits("b", 1)
-	l.advanceTime(2 * stragglerAge)
+	l.advanceTime(6 * initialStragglerAge)
 	if id := l.submitJob("bob", "change", 3); len(l.workers["a"].Running) != 1 || !slices.Contains(l.workers["b"].Running, id) {
 		t.Errorf("the workers run %v and %v, expected a duplicate and the new job", l.workers["a"].Running, l.workers["b"].Running)
 	}

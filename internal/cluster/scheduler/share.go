@@ -106,6 +106,16 @@ const (
 	starvationTimeout = time.Minute
 )
 
+// recordGrant lets a starved job keep its precedence for a round of units. With one grant each, a backlog of starved jobs
+// would advance together, and none would end.
+func (a *activeJob) recordGrant(now time.Duration) {
+	a.starvedGrantCount++
+	if now-a.servedAt < starvationTimeout || a.starvedGrantCount >= job.EarlyUnitCount {
+		a.servedAt = now
+		a.starvedGrantCount = 0
+	}
+}
+
 // selectExpeditedJob returns the session's starved job, or its cheapest ready job of the first round, if it is due a slot.
 func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
 	if s.expeditedCount*expeditedInterval > s.leaseCount {

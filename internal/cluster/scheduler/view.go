@@ -10,9 +10,9 @@ import (
 
 func (s *Scheduler) describeWorker(w *worker) api.Worker {
 	view := api.Worker{
-		Name: w.name, Address: w.address, State: api.WorkerActive, Fault: cmp.Or(w.reportedFault, w.suspensionCause), SlotCount: w.slotCount,
+		Name: w.name, Address: w.address, State: api.WorkerActive, Fault: cmp.Or(s.ledger.DefectiveWorkers[w.name], w.reportedFault, w.suspensionCause), SlotCount: w.slotCount,
 		Running: []api.UnitID{}, IsDraining: s.ledger.Draining[w.name], BlobCount: len(w.blobs), HeartbeatAge: s.now - w.lastContactAt,
-		Incarnation: w.incarnation, EngineVersion: w.engine,
+		Incarnation: w.incarnation, EngineVersion: w.engine, IsTrusted: s.isTrusted(w), IsSlow: w.isSlow,
 	}
 	for _, l := range w.leases {
 		view.Running = append(view.Running, l.unit.getID())

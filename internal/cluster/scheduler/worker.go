@@ -3,6 +3,7 @@ package scheduler
 import (
 	"container/list"
 	"encoding/binary"
+	"net"
 	"slices"
 	"time"
 
@@ -21,13 +22,21 @@ const formerIncarnationCount = 1024
 // worker is one process that has been heard from within workerTimeout.
 type worker struct {
 	name, address, engine string
-	incarnation           uint64
+	// machine is the host of address.
+	machine     string
+	incarnation uint64
 	// formerIncarnations has those of the latest processes of the same name before this one.
 	formerIncarnations []uint64
 	slotCount          int
 	lastContactAt      time.Duration
 	// isSilent means that lastContactAt is older than silenceTimeout.
 	isSilent bool
+
+	// isSlow means that the worker has lost against a later copy of a unit, and has not finished one in time since.
+	isSlow bool
+	reputation
+	// audit is nil unless the worker runs one.
+	audit *audit
 
 	leases []*lease
 	// request is the unanswered long poll, and idleElement the worker's element in idleWorkers.
@@ -73,17 +82,20 @@ func (s *Scheduler) updateWorker(state api.WorkerState) (w *worker, obsolete []a
 	if w, err = s.registerWorker(state); err != nil {
 		return nil, nil, err
 	}
+	s.slotCount += max(state.SlotCount, 1) - w.slotCount
 	w.lastContactAt, w.slotCount, w.freeScratchBytes = s.now, max(state.SlotCount, 1), state.FreeScratchBytes
 	s.setSilence(w, false)
 	for _, id := range state.Running {
 		u := s.findUnit(id)
 		if u == nil {
-			obsolete = append(obsolete, id)
+			if !s.keepsAudit(w, id) {
+				obsolete = append(obsolete, id)
+			}
 		} else if l := u.findLease(w); l != nil {
 			if l.renewedAt = s.now; l.isPreempted {
 				obsolete = append(obsolete, id)
 			}
-		} else if u.failedWorker != w {
+		} else if u.failedWorker != w && !u.hasCopyOn(w) {
 			s.counters.AdoptedLeases++
 			s.addLease(u, w)
 		}
@@ -112,6 +124,11 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 	}
 	w := &worker{name: state.Name, address: state.Address, incarnation: state.Incarnation, reportedFault: state.Fault,
 		engine: state.EngineVersion, blobs: map[digest.Hash]bool{}}
+	w.machine, _, _ = net.SplitHostPort(state.Address) // Workers with invalid addresses count as one machine.
+	w.canBeWithheld = state.CanBeWithheld
+	if stored := s.ledger.Workers[state.Name]; stored.Incarnation == state.Incarnation {
+		w.hasTrust = stored.IsTrusted
+	}
 	if known != nil {
 		if slices.Contains(known.formerIncarnations, state.Incarnation) {
 			return nil, api.NewError(api.Invalid, "worker name %q is in use by another process at %s", state.Name, known.address)
@@ -122,6 +139,7 @@ func (s *Scheduler) registerWorker(state api.WorkerState) (*worker, error) {
 	}
 	s.workersByName[w.name], s.workers = w, append(s.workers, w)
 	s.engineCounts[w.engine]++
+	s.machineCounts[w.machine]++
 	s.peers, s.peerVersion = nil, s.peerVersion+hashAddress(w.address)
 	return w, nil
 }
@@ -130,7 +148,13 @@ func (s *Scheduler) removeWorker(w *worker, state api.NodeState, cause string) {
 	view := s.describeWorker(w)
 	view.State, view.Fault = state, cause
 	s.departures[w.name] = departure{view, w.lastContactAt}
+	s.slotCount -= w.slotCount
 	s.engineCounts[w.engine]--
+	s.machineCounts[w.machine]--
+	if s.machineCounts[w.machine] == 0 {
+		delete(s.machineCounts, w.machine)
+	}
+	w.endAudit()
 	s.engineDepartureTimes[w.engine] = max(s.engineDepartureTimes[w.engine], w.lastContactAt)
 	s.CancelRequest(w.request)
 	for len(w.leases) > 0 {

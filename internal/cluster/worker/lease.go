@@ -23,7 +23,7 @@ const (
 )
 
 func (w *worker) getState() (state api.WorkerState, freeSlotCount int) {
-	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount}
+	state = api.WorkerState{Name: w.config.Name, Incarnation: w.incarnation, Address: w.config.Address, SlotCount: w.config.SlotCount, CanBeWithheld: true}
 	if err := cmp.Or(w.scratchRoot.RestoreDirectory(), job.CheckScratchSpace(w.scratchRoot.Path)); err != nil {
 		state.Fault = err.Error()
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	statusCommitted = "committed"
 	statusDuplicate = "duplicate" // Another execution was committed first.
+	statusWithheld  = "withheld"  // The result waits for an equal one.
+	statusAudited   = "audited"   // The unit was committed before, and ran to test a worker.
 	statusObsolete  = "obsolete"  // The leader stopped it.
 	statusFailed    = "failed"
 )

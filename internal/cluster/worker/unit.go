@@ -9,7 +9,9 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/cluster/batching"
 	"lakemoor.example/crashcut/internal/cluster/blobstore"
+	"lakemoor.example/crashcut/internal/cluster/sharedtable"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
 )
@@ -116,16 +118,22 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	}
 
 	status := statusObsolete
-	request := api.CompleteRequest{WorkerName: w.config.Name, ID: grant.ID, InputHash: grant.InputHash, Result: result, Build: w.build}
+	request := api.CompleteRequest{
+		WorkerName: w.config.Name, ID: grant.ID, InputHash: grant.InputHash, Result: result, Build: w.build,
+		CanBeWithheld: true, BatchWork: grant.BatchWork, Kind: grant.Unit.DescribeKind(), UnitCount: batching.CountUnits(grant.Unit),
+	}
 	if err == nil && result.HasRetryableError() && !grant.MayCommitError {
 		err = fmt.Errorf("%w: %s", errUnconfirmed, cmp.Or(result.Error, result.Summary.DeferredError))
 	}
-	if err == nil {
+	if err == nil && !grant.IsAudit {
 		request.InlineBlobs, err = blobs.storeOutputs(lifetime, result)
 		isWorkerFault = err != nil && !errors.Is(err, blobstore.ErrDiskFull)
 	}
 	if err == nil {
 		status, err = w.commitResult(lifetime, request)
+	}
+	if err == nil && grant.IsAudit {
+		status = statusAudited
 	}
 	if err != nil && !errors.Is(err, errObsolete) {
 		status = statusFailed
@@ -134,7 +142,7 @@ func (w *worker) runUnit(ctx, lifetime context.Context, grant api.Grant) (holdsR
 	}
 	w.metrics.unitSeconds.WithLabelValues(status).Observe(duration.Seconds())
 	w.config.Logger.Debug("unit ended", "unit", grant.ID.String(), "outcome", status, "started_at", startedAt.UnixMilli(),
-		"seconds", duration.Seconds(), "child_count", len(result.Children), "kind", grant.Unit.DescribeKind())
+		"seconds", duration.Seconds(), "child_count", len(result.Children), "kind", request.Kind)
 	if errors.Is(err, errAbandoned) {
 		w.stopWithError(fmt.Errorf("unit %s: %w", grant.ID, err))
 	}
@@ -149,6 +157,14 @@ func (w *worker) isOwnFault(err error) bool {
 }
 
 func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBlobs) (job.Result, error) {
+	return batching.ExecuteUnit(grant.Unit, grant.BatchWork, func(member job.Unit) (job.Result, error) {
+		grant.Unit = member
+		return w.executeMember(ctx, grant, blobs)
+	})
+}
+
+// executeMember runs a unit that is not a batch.
+func (w *worker) executeMember(ctx context.Context, grant api.Grant, blobs *unitBlobs) (job.Result, error) {
 	runner := execution.Runner{
 		Executor:    w.config.Executor,
 		Blobs:       blobs,
@@ -157,6 +173,9 @@ func (w *worker) executeUnit(ctx context.Context, grant api.Grant, blobs *unitBl
 		Processes:   w.processes,
 		Timeout:     w.config.UnitTimeout,
 		Table:       w.openTable(grant),
+	}
+	if grant.TablePartition != "" {
+		runner.Table = sharedtable.NewSalted(runner.Table, digest.HashBytes([]byte(grant.TablePartition)))
 	}
 	type completion struct {
 		result job.Result
@@ -207,6 +226,8 @@ func (w *worker) commitResult(ctx context.Context, request api.CompleteRequest) 
 		switch {
 		case err == nil && response.IsApplied:
 			return statusCommitted, nil
+		case err == nil && response.IsWithheld:
+			return statusWithheld, nil
 		case err == nil:
 			return statusDuplicate, nil
 		case api.ToError(err).Code != api.Unavailable && !api.HasCode(err, api.Refused):
