@@ -22,6 +22,11 @@ type planOutput struct {
 	Data   []byte
 }
 
+// StorePlanState returns the blob with which a unit of the number 0 resumes a plan from state.
+func StorePlanState(ctx context.Context, environment Environment, state []byte) (digest.Hash, error) {
+	return environment.PutBlob(ctx, codec.MustMarshal(planOutput{Data: state}))
+}
+
 // ReadPlanRequest returns the input of a unit. blobs are those of the unit that SchedulePlanReply and the tree have added.
 func ReadPlanRequest(ctx context.Context, environment Environment, number BatchNumber, blobs []digest.Hash) (step.Request, error) {
 	if number > 0 {

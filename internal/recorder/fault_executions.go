@@ -9,7 +9,7 @@ import (
 )
 
 // addFaultExecutions appends the baseline of Job.Faults, and then an execution per fault.
-func (s *executionSet) addFaultExecutions(ctx context.Context) error {
+func (s *Session) addFaultExecutions(ctx context.Context, executions *ExecutionList) error {
 	kinds, err := faults.ParseKinds(s.job.Faults)
 	if len(kinds) == 0 {
 		return err
@@ -23,29 +23,25 @@ func (s *executionSet) addFaultExecutions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.appendExecution(baseline.Trace)
-		first := &s.executions[0].Execution
+		executions.appendExecution(baseline.Trace)
+		first := &executions.Executions[0].Execution
 		first.Coverage = append(first.Coverage,
-			trace.ScheduleCoverage{Kind: trace.FaultFreeExecutions, Text: "executions without a fault", Count: len(s.executions)})
+			trace.ScheduleCoverage{Kind: trace.FaultFreeExecutions, Text: "executions without a fault", Count: len(executions.Executions)})
 		for _, fault := range list.Faults {
 			for execution, err := range faults.RecordVariants(record, fault) {
 				if err != nil {
 					return err
 				}
-				if len(s.executions)+1 > trace.MaxStoredExecutionCount || len(list.Faults) > trace.MaxStoredExecutionCount {
+				if len(executions.Executions)+1 > trace.MaxStoredExecutionCount || len(list.Faults) > trace.MaxStoredExecutionCount {
 					return fmt.Errorf("the job has over %d executions with a fault; shorten it, or select fewer kinds", trace.MaxStoredExecutionCount)
 				}
 				for _, entry := range list.ListCoverage(execution) {
 					execution.Trace.Execution.Coverage = append(execution.Trace.Execution.Coverage,
 						trace.ScheduleCoverage{Kind: string(entry.Kind), Text: entry.Text, Count: int(entry.Count)})
 				}
-				s.appendExecution(execution.Trace)
+				executions.appendExecution(execution.Trace)
 			}
 		}
 		return nil
 	})
-}
-
-func (s *executionSet) appendExecution(recorded *Trace) {
-	recorded.Execution.Index, s.executions = len(s.executions), append(s.executions, recorded)
 }

@@ -39,13 +39,13 @@ func computeShape(footprint instrument.Footprint) (shape footprintShape) {
 	return shape
 }
 
-// missingConflict is a dependency that the footprints omit.
-type missingConflict struct {
-	read, change footprintShape
-	// isWithinObject limits it to requests that access a common object.
-	isWithinObject bool
-	// isBetweenChanges means that read is a change too, so the state depends on their order.
-	isBetweenChanges bool
+// MissingConflict is a dependency that the footprints omit.
+type MissingConflict struct {
+	Read, Change footprintShape
+	// IsWithinObject limits it to requests that access a common object.
+	IsWithinObject bool
+	// IsBetweenChanges means that Read is a change too, so the state depends on their order.
+	IsBetweenChanges bool
 }
 
 // auditedRead is a request of a call that changes nothing.
@@ -71,26 +71,36 @@ type footprintAudit struct {
 	// usedServers have had a request since the last repetition, which a lock delays.
 	usedServers     map[int]bool
 	lockCount, cost int
-	missing         []missingConflict
+	missing         []MissingConflict
 }
 
-// auditFootprints adds the conflicts that the audit finds to the footprints of c. It precedes the first recording.
-func (c *ClassRecorder) auditFootprints(ctx context.Context) {
-	if c.job.RankCount < 2 {
-		return
+// AuditFootprints returns the conflicts that the footprints of the job omit.
+func (s *Session) AuditFootprints(ctx context.Context) []MissingConflict {
+	if s.job.RankCount < 2 {
+		return nil
 	}
 	audit := &footprintAudit{
-		describeRequest: c.job.DescribeRequest, hasSameResult: c.job.HasSameResult, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{},
+		describeRequest: s.job.DescribeRequest, hasSameResult: s.job.HasSameResult, isAbsent: map[uint64]bool{}, usedServers: map[int]bool{},
 		changes: changeLog{footprints: map[int32]map[int][]instrument.Footprint{}},
 	}
-	c.observeRequests(ctx, audit.collectRead)
-	if audit.addChangeConflicts(); len(audit.reads) > 0 {
+	classes := s.NewClassRecorder(nil)
+	classes.observeRequests(ctx, audit.collectRead)
+	audit.addChangeConflicts()
+	if len(audit.reads) > 0 {
 		audit.lockCount = 0
-		c.observeRequests(ctx, audit.repeatReads)
+		classes.observeRequests(ctx, audit.repeatReads)
 	}
-	if len(audit.missing) > 0 {
-		c.job.DescribeRequest = audit.describeWithConflicts
+	return audit.missing
+}
+
+// NewClassRecorder returns a recorder whose footprints also have conflicts, a result of AuditFootprints.
+func (s *Session) NewClassRecorder(conflicts []MissingConflict) *ClassRecorder {
+	classes := &ClassRecorder{job: s.job, payloads: s.getPayloads()}
+	if len(conflicts) > 0 {
+		audit := &footprintAudit{describeRequest: s.job.DescribeRequest, missing: conflicts}
+		classes.job.DescribeRequest = audit.describeWithConflicts
 	}
+	return classes
 }
 
 // observeRequests runs the first schedule, and calls observe after each response to a rank. The search reports any error of that run.
@@ -217,7 +227,7 @@ func selectChanges(footprints []instrument.Footprint) []instrument.Footprint {
 func (a *footprintAudit) addConflict(read, change instrument.Footprint, isBetweenChanges bool) {
 	objects := listObjects(read)
 	isWithinObject := slices.ContainsFunc(listObjects(change), func(id uint64) bool { return slices.Contains(objects, id) })
-	if added := (missingConflict{computeShape(read), computeShape(change), isWithinObject, isBetweenChanges}); !slices.Contains(a.missing, added) {
+	if added := (MissingConflict{computeShape(read), computeShape(change), isWithinObject, isBetweenChanges}); !slices.Contains(a.missing, added) {
 		a.missing = append(a.missing, added)
 	}
 }
@@ -240,16 +250,16 @@ func (a *footprintAudit) describeWithConflicts(request wire.Request, response []
 	shape, objects := computeShape(footprint), listObjects(footprint)
 	for index, conflict := range a.missing {
 		ids := objects
-		if !conflict.isWithinObject {
+		if !conflict.IsWithinObject {
 			ids = []uint64{noObjectID}
 		}
 		mode := instrument.ReadAccess
 		switch {
-		case shape == conflict.change && conflict.change == conflict.read, conflict.isBetweenChanges && (shape == conflict.change || shape == conflict.read):
+		case shape == conflict.Change && conflict.Change == conflict.Read, conflict.IsBetweenChanges && (shape == conflict.Change || shape == conflict.Read):
 			mode = instrument.WriteAccess
-		case shape == conflict.change:
+		case shape == conflict.Change:
 			mode = instrument.UpdateAccess
-		case shape != conflict.read:
+		case shape != conflict.Read:
 			continue
 		}
 		for _, id := range ids {

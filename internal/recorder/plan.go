@@ -37,6 +37,13 @@ type plan struct {
 	idleRequestLimit int
 	// requestLimit, unless 0, is far more requests than the program makes unless it waits for something that never happens.
 	requestLimit int
+	// stopsAtLimit ends the ranks at requestLimit without an error.
+	stopsAtLimit bool
+	// sizeLimit and skipsDryRun are those of Session.
+	sizeLimit   int
+	skipsDryRun bool
+	// isRace marks an execution of Session.RecordRace, which no first execution need precede in its process.
+	isRace bool
 }
 
 // DescribeSchedule returns the trace.Execution.Description of a result of ClassRecorder.RecordLinearization.

@@ -38,6 +38,8 @@ func (request *sentRequest) conflictsWith(other *sentRequest) bool {
 
 // profile is what the choice of further executions needs to know about a recorded one.
 type profile struct {
+	// isPrefix means that a first execution has stopped at plan.requestLimit.
+	isPrefix bool
 	// requests is in the order of delivery.
 	requests []*sentRequest
 	// preemptions is the result of listPreemptions, unless the execution has one.

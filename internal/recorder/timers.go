@@ -103,18 +103,19 @@ func (s *executionSet) addLateBackgroundExecution(ctx context.Context) error {
 		return nil
 	}
 	idlePlan := plan{hasIdlePeriod: true, idleDuration: s.job.IdleDuration}
-	_, recorded, _, err := s.recordPlan(ctx, idlePlan)
-	if recorded == nil {
+	recorded, err := s.recordNotingErrors(ctx, idlePlan)
+	if recorded.trace == nil {
 		return err
 	}
-	if s.profile.idle = recorded.idle; recorded.idle.isCut && s.job.IdleDuration > 0 {
-		s.addError(fmt.Sprintf("periodic tasks start over %d timers in the idle time of %v; lower idle_seconds",
+	s.profile.idle = recorded.profile.idle
+	if s.profile.idle.isCut && s.job.IdleDuration > 0 {
+		s.AddErrors(fmt.Sprintf("periodic tasks start over %d timers in the idle time of %v; lower idle_seconds",
 			maximumIdleTimerCount, s.job.IdleDuration))
 	}
-	if !recorded.idle.hasLateChange {
+	if !s.profile.idle.hasLateChange {
 		return err
 	}
-	_, err = s.addExecution(ctx, idlePlan, nil)
+	_, err = s.addExecution(ctx, idlePlan)
 	return err
 }
 
@@ -143,7 +144,7 @@ func (s *executionSet) addWaitExecutions(ctx context.Context) (err error) {
 		plans = append(plans, plan{reversesServerWaits: true, delaysSyncStarts: true})
 	}
 	for index := 0; err == nil && index < len(plans) && !s.job.RunsOnce; index++ {
-		_, err = s.addExecution(ctx, plans[index], nil)
+		_, err = s.addExecution(ctx, plans[index])
 	}
 	return err
 }

@@ -62,12 +62,7 @@ func (s *service) RecordWorkload(request protocol.RecordRequest) error {
 	if s.definition.RecordWorkload == nil {
 		return errCannotRecord
 	}
-	ctx := context.Background()
-	if request.MustDefer {
-		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newDeferringSelector})
-	} else if request.MayDefer {
-		ctx = s.definition.addStage(ctx, recorder.Stage{NewSelector: s.definition.newCheapSelector, DefersRaces: true})
-	}
+	ctx := s.definition.deferSelection(context.Background(), request.PlanPath, 0)
 	executions, err := s.definition.RecordWorkload(ctx, request.Workload, request.Servers)
 	if err != nil {
 		return err

@@ -51,21 +51,18 @@ func (s *service) validateOracle(explored exploration) error {
 	return nil
 }
 
-// labelSearch is a recorder.Selector that only deletes the labels which a class marks.
-type labelSearch struct {
-	recorder.Selector
-	labels []string
-}
-
-func (l *labelSearch) SelectSchedules(ctx context.Context, classRecorder *recorder.ClassRecorder) (recorder.Selection, error) {
-	return recorder.Selection{IsDeferred: true}, classRecorder.VisitClasses(ctx, func(recorded *Trace) bool {
+// deleteMarkedLabels returns labels without those that a class of the session marks.
+func deleteMarkedLabels(ctx context.Context, session *recorder.Session, labels []string) []string {
+	// After an error, the other labels stay unmarked.
+	_ = session.NewClassRecorder(session.AuditFootprints(ctx)).VisitClasses(ctx, func(recorded *Trace) bool {
 		for index := range recorded.Events {
 			if event := &recorded.Events[index]; event.Op == trace.Mark && !event.IsRankError() {
-				l.labels = slices.DeleteFunc(l.labels, func(label string) bool { return label == event.Name })
+				labels = slices.DeleteFunc(labels, func(label string) bool { return label == event.Name })
 			}
 		}
-		return len(l.labels) > 0
+		return len(labels) > 0
 	})
+	return labels
 }
 
 // findUnmarkedLabel returns the error of a label that no schedule marks, or nil.
@@ -73,14 +70,15 @@ func (s *service) findUnmarkedLabel(vacuous task.VacuousCheckError) error {
 	if len(vacuous.LabelErrors) == 0 {
 		return vacuous
 	}
-	first, search := s.graph.Trace, &labelSearch{labels: slices.Sorted(maps.Keys(vacuous.LabelErrors))}
-	if s.definition.RecordWorkload != nil && s.definition.BuildClientPhases != nil && first.Execution.HasContractVerdict() {
-		stage := recorder.Stage{NewSelector: func(*Trace) recorder.Selector { return search }, OnlySelects: true}
-		// After an error, the labels stay unmarked.
-		_, _ = s.definition.RecordWorkload(recorder.WithStage(context.Background(), stage), first.Workload, first.Servers)
+	first, labels := s.graph.Trace, slices.Sorted(maps.Keys(vacuous.LabelErrors))
+	if s.definition.canRunPlans() && first.Execution.HasContractVerdict() {
+		_ = s.useSession(first.Workload, first.Servers, func(ctx context.Context, session *recorder.Session) error {
+			labels = deleteMarkedLabels(ctx, session, labels)
+			return nil
+		})
 	}
-	if len(search.labels) == 0 {
+	if len(labels) == 0 {
 		return nil
 	}
-	return vacuous.LabelErrors[search.labels[0]]
+	return vacuous.LabelErrors[labels[0]]
 }

@@ -1,9 +1,6 @@
 package trace
 
-import (
-	"encoding/base64"
-	"slices"
-)
+import "slices"
 
 // MaxExecutionCount limits the schedules and placements in one trace file.
 const MaxExecutionCount = 256
@@ -68,6 +65,7 @@ const TracerEngine = "tracer_engine"
 const CoveredPairs = "covered_pairs"
 
 // DeferredExecutions and UnrecordedExecutions are the ScheduleCoverage.Kind for which IsDeferred and IsUnrecorded hold.
+// Up to engine version 9, the Text of DeferredExecutions and DeferredRaces has the progress of a search. No job reads it.
 const (
 	DeferredExecutions   = "deferred_executions"
 	UnrecordedExecutions = "unrecorded_executions"
@@ -78,19 +76,6 @@ const DeferredRaces = "deferred_races"
 
 // HasDeferredRaces reports whether e is a first execution whose races for the file system's layer a job must still judge.
 func (e Execution) HasDeferredRaces() bool { return e.hasCoverage(DeferredRaces) }
-
-// AddDeferredWork adds the coverage DeferredExecutions or DeferredRaces, with the state from which the target continues.
-func (e *Execution) AddDeferredWork(kind string, state []byte) {
-	e.Coverage = append(e.Coverage, ScheduleCoverage{Kind: kind, Text: base64.StdEncoding.EncodeToString(state)})
-}
-
-// GetDeferredWork returns the state of AddDeferredWork, which is empty if e lacks it.
-func (e Execution) GetDeferredWork(kind string) ([]byte, error) {
-	if index := slices.IndexFunc(e.Coverage, func(entry ScheduleCoverage) bool { return entry.Kind == kind }); index >= 0 {
-		return base64.StdEncoding.DecodeString(e.Coverage[index].Text)
-	}
-	return nil, nil
-}
 
 // IsDeferred reports whether e is a first execution whose other schedules a job must still search.
 func (e Execution) IsDeferred() bool { return e.hasCoverage(DeferredExecutions) }
@@ -115,10 +100,10 @@ func (e Execution) HasContractVerdict() bool {
 	return slices.ContainsFunc([]string{DeferredExecutions, ScheduleClasses, ProgramExecution, StorageExecution}, e.hasCoverage)
 }
 
-// HasCoveredPairs reports whether the pairs of crashes of e need no evaluation: the recording build has evaluated them on
+// HasCoveredPairs reports whether the pairs of crashes of e need no evaluation: the recording build evaluates them on
 // the contract graph, and other executions have their failures.
 func (e Execution) HasCoveredPairs() bool {
-	return e.hasCoverage(CoveredPairs) || e.hasCoverage(StorageExecution)
+	return e.hasCoverage(CoveredPairs) || e.IsDeferred() || e.hasCoverage(StorageExecution)
 }
 
 // IsForStorage reports whether e has the coverage StorageExecution.

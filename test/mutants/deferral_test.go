@@ -70,7 +70,7 @@ func TestJobOnADeferredTraceSearchesItsSchedules(t *testing.T) {
 	path := writeWorkload(t, fmt.Sprintf(strings.Replace(deferredScript, "6100", "20", 1), "io.fsync(file)", "pass"))
 	tracePath := strings.TrimSuffix(path, "star") + "trace"
 	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "stripefs"), "record", "--output", tracePath, path)
-	command.Env = append(command.Environ(), protocol.DeferralVariable+"="+protocol.MustDefer)
+	command.Env = append(command.Environ(), protocol.PlanPathVariable+"="+tracePath+".plan")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

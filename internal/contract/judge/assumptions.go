@@ -68,7 +68,7 @@ func (e *evaluation) addErrorAssumption() {
 
 // completeAssumptions adds the contribution without which the assumptions would leave a failure of suspect.
 func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) {
-	if len(e.ListAssumptions()) == 0 || e.selector.isFixTrial() || e.getKnowledge().rejectsAllRules() {
+	if len(e.ListAssumptions()) == 0 || e.isFixTrial() || e.getKnowledge().rejectsAllRules() {
 		return // The job has no finding of the program, or no rules accept it.
 	}
 	proof := confirmer.CompleteAssumptions(suspect)
@@ -113,7 +113,7 @@ func (e *evaluation) listRestartChanges(confirmer *confirm.Confirmer, suspect co
 		phases, _ := e.buildPhases(e.graph)
 		var err error
 		domain := explore.Domain{Condition: e.graph.Table.Or(suspect.Guards...)}
-		changes, err = secondcrash.EvaluateChanges(e.class.Trace, e.graph.Table, task.Program{Oracle: phases}, domain, e.selector.getRunBudget())
+		changes, err = secondcrash.EvaluateChanges(e.class.Trace, e.graph.Table, task.Program{Oracle: phases}, domain, e.getRunBudget())
 		if err != nil {
 			return finding.FormatRestartChanges(secondcrash.AnyPath)
 		}
@@ -124,7 +124,7 @@ func (e *evaluation) listRestartChanges(confirmer *confirm.Confirmer, suspect co
 
 // encodeSummary returns the trace.ContractSummary, unless it is empty. It repeats the assumptions of the recorded
 // executions, because the proof rests on them and the job may derive others.
-func (p *Progress) encodeSummary() []trace.ScheduleCoverage {
+func (p *SchedulePlan) encodeSummary() []trace.ScheduleCoverage {
 	summary, recorded := p.Summary, report.Summary{}
 	for _, found := range p.Knowledge.Findings {
 		if p.LacksGraph && finding.IsDiscardedWrite(found) { // Only the contract graph has the states in which that write survives.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,19 +33,38 @@ func selectBareGuarantees(declared trace.Guarantees) trace.Guarantees {
 	return declared
 }
 
-// verifyBareGuarantees sets Progress.BareGuarantees. If no oracle reads the contract graph of the first execution, that needs
-// no test. A class whose graph is read then has other calls, and tests them on its own execution.
-func (s *Selector) verifyBareGuarantees() {
-	p, first := &s.Progress, *s.GetFirst()
-	p.BareGuarantees = selectBareGuarantees(s.first.System.Guarantees)
-	first.System.Guarantees = p.BareGuarantees
-	if g, err := graph.Build(&first, nil); err == nil {
-		if phases, _ := s.oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem()); len(phases) == 0 {
-			clear(p.FirstHistories)
+// verifyBareGuarantees sets baseline.BareGuarantees and baseline.Histories. If no oracle reads the contract graph of first, that
+// needs no test. A class whose graph is read then has other calls, and tests them on its own execution.
+func (v *Evaluator) verifyBareGuarantees(first *trace.Trace, baseline *Baseline) {
+	baseline.BareGuarantees = selectBareGuarantees(first.System.Guarantees)
+	bare := *first
+	bare.System.Guarantees = baseline.BareGuarantees
+	if g, err := graph.Build(&bare, nil); err == nil {
+		if phases, _ := v.oracle.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem()); len(phases) == 0 {
 			return
 		}
 	}
-	p.BareGuarantees, _ = s.oracle.VerifyGuarantees(s.GetFirst(), p.BareGuarantees)
+	baseline.BareGuarantees, _ = v.oracle.VerifyGuarantees(first, baseline.BareGuarantees)
+	histories, _ := listFileHistories(first)
+	for _, history := range histories {
+		baseline.Histories[schedule.HashBytes(history)] = true
+	}
+}
+
+// getFirstGuarantees returns the declared ones that the first execution keeps.
+func (e *evaluation) getFirstGuarantees() trace.Guarantees {
+	if known := cmp.Or(e.facts.FirstGuarantees, e.FirstGuarantees); known != nil {
+		return *known
+	}
+	baseline := e.facts.Baseline
+	declared := baseline.System.Guarantees
+	if !baseline.BareGuarantees.OrdersSector { // A second test would end alike, possibly at its budget.
+		declared.OrdersSector, declared.OrdersTruncate = false, false
+		declared.OrderedRewriteLimit = baseline.BareGuarantees.OrderedRewriteLimit
+	}
+	kept, _ := e.evaluator.oracle.VerifyGuarantees(e.getFirst(), declared)
+	e.FirstGuarantees = &kept
+	return kept
 }
 
 // verifyGuarantees returns those of kept that the execution of the class keeps too.
@@ -52,7 +72,7 @@ func (e *evaluation) verifyGuarantees(kept trace.Guarantees) *trace.Guarantees {
 	// If no calls conflict, the only class has the first execution too, which is verified.
 	if e.hasSeveralRanks() && !e.item.HasFirstExecution {
 		var work explore.Work
-		kept, work = e.selector.oracle.VerifyGuarantees(e.class.Trace, kept)
+		kept, work = e.evaluator.oracle.VerifyGuarantees(e.class.Trace, kept)
 		e.EvaluationWork += max(0, work-confirmationFactor*e.RecordingWork) // The budgets of the search allow for a usual test.
 	}
 	return &kept
@@ -79,9 +99,9 @@ func listFileHistories(t *trace.Trace) (histories map[uint64][]byte, hasSharedFi
 
 // repeatsFileHistories reports whether each file of recorded has one writer, and the same calls as a file of the first
 // execution. The guarantees of the bare contract concern one file each, so that has then tested them.
-func (p *Progress) repeatsFileHistories(recorded *trace.Trace) bool {
+func (b Baseline) repeatsFileHistories(recorded *trace.Trace) bool {
 	histories, hasSharedFile := listFileHistories(recorded)
-	maps.DeleteFunc(histories, func(_ uint64, history []byte) bool { return p.FirstHistories[schedule.HashBytes(history)] })
+	maps.DeleteFunc(histories, func(_ uint64, history []byte) bool { return b.Histories[schedule.HashBytes(history)] })
 	return !hasSharedFile && len(histories) == 0
 }
 
@@ -90,11 +110,11 @@ func (p *Progress) repeatsFileHistories(recorded *trace.Trace) bool {
 func (e *evaluation) getGuarantees(usesGuarantees bool) trace.Guarantees {
 	switch {
 	case usesGuarantees && e.item.Guarantees == nil:
-		e.item.Guarantees = e.verifyGuarantees(e.selector.getFirstGuarantees())
-	case !usesGuarantees && e.item.BareGuarantees == nil && e.selector.Progress.repeatsFileHistories(e.class.Trace):
-		e.item.BareGuarantees = new(e.selector.Progress.BareGuarantees)
+		e.item.Guarantees = e.verifyGuarantees(e.getFirstGuarantees())
+	case !usesGuarantees && e.item.BareGuarantees == nil && e.facts.Baseline.repeatsFileHistories(e.class.Trace):
+		e.item.BareGuarantees = new(e.facts.Baseline.BareGuarantees)
 	case !usesGuarantees && e.item.BareGuarantees == nil:
-		e.item.BareGuarantees = e.verifyGuarantees(e.selector.Progress.BareGuarantees)
+		e.item.BareGuarantees = e.verifyGuarantees(e.facts.Baseline.BareGuarantees)
 	}
 	if usesGuarantees {
 		return *e.item.Guarantees
@@ -162,7 +182,7 @@ func (e *evaluation) explainLatentFailure(table *guard.Table, leaves []explore.L
 }
 
 // addLatentItems keeps the first item of each assertion.
-func (p *Progress) addLatentItems(items []Item) {
+func (p *SchedulePlan) addLatentItems(items []Item) {
 	for _, item := range items {
 		if !slices.ContainsFunc(p.LatentItems, func(other Item) bool { return *other.Latent == *item.Latent }) {
 			p.LatentItems = append(p.LatentItems, item)
@@ -171,7 +191,7 @@ func (p *Progress) addLatentItems(items []Item) {
 }
 
 // queueLatentItems follows the last other item. It queues those whose assertion is shown to hold on real servers.
-func (p *Progress) queueLatentItems() {
+func (p *SchedulePlan) queueLatentItems() {
 	for _, item := range p.LatentItems {
 		breaksAssertion := func(cause confirm.Cause) bool { return cause.Assertion == *item.Latent }
 		if len(p.listErrors()) == 0 && !slices.ContainsFunc(p.Knowledge.Causes, breaksAssertion) {

@@ -44,16 +44,16 @@ func (e *evaluation) ListCauses() []confirm.Cause { return e.getKnowledge().Caus
 
 // ReproduceFailure implements confirm.Servers.
 func (e *evaluation) ReproduceFailure(plan confirm.Plan) (hasNewCause bool, err error) {
-	if !e.hasSeveralRanks() && e.coversFirstExecution() && !plan.MovesDirectories && !plan.MovesFiles {
+	if !e.hasSeveralRanks() && !plan.MovesDirectories && !plan.MovesFiles {
 		return false, nil // It is the first execution.
 	}
-	recorded, err := confirm.RecordPlan(e.ctx, e.selector.recorder, e.class, plan)
+	recorded, err := confirm.RecordPlan(e.ctx, e.getClassRecorder(), e.class, plan)
 	if errors.Is(err, recorder.ErrNondeterminism) { // The requests of another placement may decide a race differently.
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	e.selector.declareExecution(recorded)
+	e.declareExecution(recorded)
 	e.EvaluationWork += MeasureRecording(recorded)
 	known := e.getKnowledge()
 	causeCount := len(known.Causes)
@@ -71,23 +71,37 @@ func (e *evaluation) hasSeveralRanks() bool {
 	return len(e.class.Trace.Processes) > len(e.class.Trace.Servers)+1
 }
 
-// coversFirstExecution reports whether the job evaluates the crashes of the item on its first execution.
-func (e *evaluation) coversFirstExecution() bool {
-	return !e.item.IsSecondCrash || e.selector.coversFirstPairs()
+// exploreFirstPairs adds the causes of the item's pairs of crashes on the first execution, once per job. The job explores that
+// execution beside the search, and so without its pairs. If they fail, it retains a repetition, whose witness needs no other schedule.
+func (e *evaluation) exploreFirstPairs() error {
+	known := e.getKnowledge()
+	if known.HasExploredFirstPairs {
+		return nil
+	}
+	known.HasExploredFirstPairs = true
+	causeCount := len(known.Causes)
+	_, err := e.addCauses(e.getFirst(), e.item.Ranks, executionRunBudget)
+	if len(known.Causes) > causeCount {
+		known.Executions = append(known.Executions, Execution{IsFirst: true, HasFailingPairs: true})
+	}
+	return err
 }
 
 // exploreFirstExecution adds the causes of the execution that every job retains, unless they are known.
 func (e *evaluation) exploreFirstExecution() error {
+	if e.item.IsSecondCrash {
+		return e.exploreFirstPairs()
+	}
 	known := e.getKnowledge()
-	if !e.coversFirstExecution() || slices.Contains(known.ExploredFirst, e.item.IsSecondCrash) {
+	if known.HasExploredFirst {
 		return nil
 	}
-	known.ExploredFirst = append(known.ExploredFirst, e.item.IsSecondCrash)
+	known.HasExploredFirst = true
 	causeCount := len(known.Causes)
-	isExplored, err := e.addCauses(e.selector.GetFirst(), nil, executionRunBudget)
+	isExplored, err := e.addCauses(e.getFirst(), nil, executionRunBudget)
 	if !isExplored && err == nil && len(known.Causes) == causeCount {
 		// With the budget of the job's own exploration, the lazy evaluator can finish what it has left to the stock interpreter.
-		_, err = e.addCauses(e.selector.GetFirst(), nil, explore.DefaultRunBudget)
+		_, err = e.addCauses(e.getFirst(), nil, explore.DefaultRunBudget)
 	}
 	return err
 }
@@ -95,14 +109,13 @@ func (e *evaluation) exploreFirstExecution() error {
 // addCauses explores the first crashes of recorded, or its pairs for ranks, above the file system's layer.
 // runBudget is that of the first crashes in a job with the default one.
 func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int64) (isExplored bool, err error) {
-	g, program, err := e.selector.oracle.openExecution(recorded)
+	g, program, err := e.evaluator.oracle.openExecution(recorded)
 	if err != nil {
 		return false, err
 	}
-	e.hasRestart = slices.ContainsFunc(program.Oracle, isRestart)
 	known := e.getKnowledge()
 	if e.item.IsSecondCrash {
-		findings, work, err := e.selector.oracle.SearchSecondCrashes(g, program, ranks)
+		findings, work, err := e.evaluator.oracle.SearchSecondCrashes(g, program, ranks)
 		for _, found := range findings {
 			assertion := getAssertion(found)
 			// Only the first excludes crashes. The second retains an execution for each finding of the assertion.
@@ -124,7 +137,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int
 		return !isNeededByClients(phase) && !e.hasStrongerContract()
 	})
 	table := guard.NewTable(g)
-	factor := min(e.selector.getRunBudget()/explore.DefaultRunBudget, 1<<20)
+	factor := min(e.getRunBudget()/explore.DefaultRunBudget, 1<<20)
 	result, err := explore.FindClasses(
 		table,
 		program,
@@ -137,7 +150,7 @@ func (e *evaluation) addCauses(recorded *trace.Trace, ranks []int, runBudget int
 	suspects, limits := confirm.GroupLeaves(table, result.Leaves)
 	causes := confirm.FindCauses(table, suspects, known.Causes)
 	e.EvaluationWork += result.Work + solverStepWork*(table.GetSolverStepCount()-exploredStepCount)
-	if known.Causes = append(known.Causes, causes...); len(causes) > 0 && !e.selector.isFixTrial() {
+	if known.Causes = append(known.Causes, causes...); len(causes) > 0 && !e.isFixTrial() {
 		e.addFindings(explain.FindCausesForContract(table, result))
 	}
 	e.addVerdictCauses(program)
@@ -186,15 +199,15 @@ func (e *evaluation) retainNewBehavior() {
 	recorded, isNew := e.class.Trace, false
 	for index := range recorded.Calls {
 		site := confirm.GetCallSite(recorded, &recorded.Calls[index])
-		if !e.selector.Progress.FirstSites[site] && !slices.Contains(e.readKnowledge().CallSites, site) {
+		if !e.facts.Baseline.Sites[site] && !slices.Contains(e.readKnowledge().CallSites, site) {
 			e.getKnowledge().CallSites, isNew = append(e.getKnowledge().CallSites, site), true
 		}
 	}
 	if cause, isFound := findErrorCause(recorded); isFound && !slices.Contains(e.readKnowledge().Causes, cause) {
-		firstCause, _ := findErrorCause(e.selector.GetFirst())
+		firstCause, _ := findErrorCause(e.getFirst())
 		known, retained := e.getKnowledge(), recorded
 		if cause == firstCause {
-			retained = e.selector.GetFirst()
+			retained = e.getFirst()
 		}
 		known.Causes, isNew = append(known.Causes, cause), isNew || cause != firstCause
 		known.ErrorFindings = append(slices.Clip(known.ErrorFindings), ErrorFinding{cause, finding.GetErrorRaceID(retained)})
@@ -208,7 +221,7 @@ func (e *evaluation) retainNewBehavior() {
 
 // readKnowledge is getKnowledge for a test whose positive result stays valid as the knowledge grows.
 func (e *evaluation) readKnowledge() *Knowledge {
-	return cmp.Or(e.Knowledge, &e.selector.Progress.Knowledge)
+	return cmp.Or(e.Knowledge, &e.facts.Knowledge)
 }
 
 // retainExecution replaces the recorded execution of the class, since every plan has its calls and errors.
@@ -217,5 +230,6 @@ func (e *evaluation) retainExecution(plan confirm.Plan) {
 	if e.isReplaceable {
 		known.Executions = known.Executions[:len(known.Executions)-1]
 	}
-	known.Executions, e.isReplaceable = append(known.Executions, Execution{e.item.Task, plan, e.item.IsSecondCrash}), false
+	known.Executions = append(known.Executions, Execution{Task: e.item.Task, Plan: plan, HasFailingPairs: e.item.IsSecondCrash})
+	e.isReplaceable = false
 }

@@ -29,7 +29,7 @@ func (e *evaluation) addSecondCrashItems(g *graph.Graph, suspects []confirm.Susp
 	groups, work := secondcrash.ListIndependentGroups(e.class.Trace, g.Table, func() task.Program {
 		phases, _ := e.buildPhases(g)
 		return task.Program{Oracle: phases}
-	}, passing, e.selector.getRunBudget())
+	}, passing, e.getRunBudget())
 	if len(groups) > 1 { // Each group that needs the guarantees would verify them.
 		e.getGuarantees(true)
 	}
@@ -53,7 +53,6 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	if e.item.Latent != nil || e.item.FailingAssertions != nil {
 		options.WorkBudget = 0
 	}
-	options.WorkLimit = e.getPairWorkLimit()
 	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.class.Edges, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
@@ -62,8 +61,6 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		e.EvaluationWork += pairs.MeasureWork()
 	}
 	switch {
-	case errors.Is(err, explore.ErrWorkLimit) && options.WorkLimit > 0:
-		return errCostlyClass
 	case errors.Is(err, secondcrash.ErrAudit):
 		return err
 	case err != nil:
@@ -74,7 +71,6 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 		e.Items[0].Ranks, e.Items[0].Cases, e.Items[0].DefersConfirmation = nil, nil, false
 		return nil
 	case e.item.Latent != nil:
-		pairs.WorkLimit = 0
 		e.explainLatentPairs(pairs)
 		return nil
 	case e.needsGuarantees(pairs.Table, pairs.Leaves):
@@ -99,12 +95,6 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	decidedWork := pairs.MeasureWork()
 	e.addSamples(pairs, suspects)
 	e.EvaluationWork += pairs.MeasureWork() - decidedWork
-	// The confirmation begins with all groups of ranks of the first execution.
-	if groupCount := len(secondcrash.ListRankGroups(e.class.Trace)); len(suspects) > 0 && options.WorkLimit > 0 &&
-		pairs.MeasureWork()*explore.Work(groupCount) > options.WorkLimit {
-		return errCostlyClass
-	}
-	pairs.WorkLimit = 0
 	return e.resolveSuspects(pairs.Graph, suspects)
 }
 

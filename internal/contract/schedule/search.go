@@ -25,10 +25,11 @@ type Search struct {
 	Levels []Level
 	// Nodes holds the nodes at which more than one rank runs.
 	Nodes map[Hash]*Node
-	// PointSets holds the results of Task.hashPoints, and Classes each Result.Signature.
-	PointSets, Classes map[Hash]bool
-	Loops              map[uint64]Loop
-	Generation         int
+	// PointSets holds the results of Task.hashPoints.
+	PointSets  map[Hash]bool
+	Classes    ClassSet
+	Loops      map[uint64]Loop
+	Generation int
 	Reductions
 	// Lead is negative while it is the turn of the unbounded search.
 	Lead int
@@ -83,7 +84,7 @@ type Bound struct {
 
 // NewSearch returns a search that has explored nothing. seed affects only the samples.
 func NewSearch(seed uint64) *Search {
-	s := &Search{Seed: seed, Classes: map[Hash]bool{}, Loops: map[uint64]Loop{}, SiteCounts: map[uint64]int{}}
+	s := &Search{Seed: seed, Classes: ClassSet{}, Loops: map[uint64]Loop{}, SiteCounts: map[uint64]int{}}
 	s.resetFrontier()
 	return s
 }
@@ -181,15 +182,18 @@ func (t Task) canFollow(leader Task) bool {
 		!slices.ContainsFunc(leader.Followers, func(other Task) bool { return other.getLastBranch().Phase == phase })
 }
 
-// HasClass reports whether result adds no crash state to those of the results so far.
-func (s *Search) HasClass(result Result) bool {
-	return result.Signature == Hash{} || s.Classes[result.Signature]
+// ClassSet holds values of Result.Signature.
+type ClassSet map[Hash]bool
+
+// HasClass reports whether result adds no crash state to those of the classes in c.
+func (c ClassSet) HasClass(result Result) bool {
+	return result.Signature == Hash{} || c[result.Signature]
 }
 
 // AddResult extends the frontier, and reports whether result is a new class. The search depends on the order of the
 // calls, which must be that of the tasks.
 func (s *Search) AddResult(result Result) (isNew bool) {
-	if isNew = !s.HasClass(result); isNew {
+	if isNew = !s.Classes.HasClass(result); isNew {
 		s.Classes[result.Signature], s.StepCount = true, max(s.StepCount, result.StepCount)
 		for site, count := range result.SiteCounts {
 			s.SiteCounts[site] = max(s.SiteCounts[site], count)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -34,8 +33,6 @@ type fixSearch struct {
 	// NeedsStorageExecutions is whether a finding occurs only in a further execution or a scenario, and the contract graphs
 	// lack it. The trials then judge those for the file system's layer too.
 	NeedsStorageExecutions bool
-	// HasSlowRecording is the result of hasSlowRecording.
-	HasSlowRecording bool
 }
 
 // fixUnit is one execution of a unit that advances a fixSearch.
@@ -83,7 +80,7 @@ func (u *classUnit) startEarlyTrials(findings report.Findings) (trials []job.Sub
 
 // newFixSearch returns a search whose first trial lacks its defects.
 func newFixSearch(findings report.Findings, original *trace.Trace) fixSearch {
-	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1), HasSlowRecording: hasSlowRecording(original)}
+	search := fixSearch{Untested: map[string]report.Advice{}, Trials: make([]repair.Trial, 1)}
 	confirmed := finding.DecodeContractSummary(original.Execution).Contributions
 	for _, found := range findings {
 		isConfirmed := func(other report.Contribution) bool { return report.IsSameSite(other.FindingID, found.ID) }
@@ -104,7 +101,7 @@ func (s fixSearch) planRound() (final map[string]report.Advice, trials []job.Sub
 		maps.Copy(final, advice)
 	}
 	for _, request := range requests {
-		request.TestsOnlyApplication, request.SelectsConcurrently = !s.NeedsStorageExecutions, s.HasSlowRecording && !request.HasOneExecution
+		request.TestsOnlyApplication = !s.NeedsStorageExecutions
 		trials = append(trials, newTrialSubtree(request))
 	}
 	return final, trials
@@ -223,39 +220,4 @@ func joinRound(ctx context.Context, _ job.Spec, unit job.Unit, environment job.E
 func isTargetError(err error) bool {
 	_, isTarget := errors.AsType[*protocol.TargetError](err)
 	return isTarget
-}
-
-// recordScript records the job's workload again for trial, and stores the trace.
-func (u *fixUnit) recordScript(trial repair.Request) (digest.Hash, error) {
-	request := protocol.RecordRequest{Workload: u.original.Workload, Servers: u.original.Servers}
-	request.Workload.Files, request.Workload.TestsOnlyApplication = u.source.ApplyInsertions(trial.Insertions), trial.TestsOnlyApplication
-	if request.MayDefer, request.MustDefer = true, trial.SelectsConcurrently; trial.HasOneExecution {
-		request.Workload.ExecutionLimit = 1
-	}
-	hash, cpuSeconds, err := recordInTarget(u.ctx, u.spec, u.environment, request)
-	u.statistics.CPUSeconds += cpuSeconds
-	return hash, err
-}
-
-// recordInTarget stores the trace of request, whose OutputPath it sets.
-func recordInTarget(
-	ctx context.Context, spec job.Spec, environment job.Environment, request protocol.RecordRequest,
-) (hash digest.Hash, cpuSeconds float64, err error) {
-	client, err := protocol.AcquireTarget(ctx, environment, spec)
-	if err != nil {
-		return hash, 0, err
-	}
-	defer func() {
-		client.Close()
-		cpuSeconds = client.GetCPUSeconds()
-	}()
-	request.OutputPath = filepath.Join(client.GetDirectory(), "recorded.trace")
-	if err := client.RecordWorkload(request); err != nil {
-		return hash, 0, err
-	}
-	content, err := job.ReadOutputFile(request.OutputPath)
-	if err == nil {
-		hash, err = environment.PutBlob(ctx, content)
-	}
-	return hash, 0, err
 }

@@ -11,16 +11,18 @@ import (
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
+	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
 // A trial is the job of a changed script, nested in the job of the original. The trials of one round run concurrently.
 const (
 	// roundJoinKind receives the output of each trial. The argument is the hash of a fixSearch.
 	roundJoinKind job.Kind[digest.Hash] = "fix-round"
-	// trialRecordKind is the root of the nested job. It records the changed script.
+	// trialRecordKind records the changed script, beside the search of its schedules.
 	trialRecordKind job.Kind[repair.Request] = "fix-record"
 	// trialUnitKind wraps any other unit of the nested job.
 	trialUnitKind job.Kind[trialUnit] = "fix-trial"
@@ -28,24 +30,22 @@ const (
 	trialJoinKind job.Kind[repair.Request] = "fix-result"
 )
 
-// slowRecordingSize is the number of events and written pages that a target records in its own process in about 0.15 s.
-const slowRecordingSize = 24_000
-
-// hasSlowRecording reports whether a trial of the workload of recorded should select its further executions in another unit.
-func hasSlowRecording(recorded *trace.Trace) bool {
-	return (recorded.Execution.IsDeferred() || len(recorded.Events)+countWrittenBytes(recorded)/trace.PageSize >= slowRecordingSize) &&
-		len(recorded.Processes) > len(recorded.Servers)+1 && recorded.Workload.ExecutionLimit != 1
-}
-
 func newTrialSubtree(request repair.Request) job.Subtree {
 	join := trialJoinKind.NewUnit(request)
 	join.Nested = &job.NestedJob{}
-	children := []job.Unit{trialRecordKind.NewUnit(request)}
-	if request.SelectsConcurrently {
-		arguments := selectionArguments{Insertions: request.Insertions, TestsOnlyApplication: request.TestsOnlyApplication}
-		children = append(children, trialUnit{TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit(selectionKind.NewUnit(arguments)))
+	search := trialUnit{TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit(selectionArguments{Trial: &request}.newUnit(0))
+	return job.Subtree{Children: []job.Unit{trialRecordKind.NewUnit(request), search}, Join: &join}
+}
+
+// applyTrial returns the workload of request. source is the script of original.
+func applyTrial(original sdktrace.Workload, source *sourcetext.Script, request repair.Request) sdktrace.Workload {
+	changed := original
+	changed.Files = source.ApplyInsertions(request.Insertions)
+	changed.TestsOnlyApplication = request.TestsOnlyApplication
+	if request.HasOneExecution {
+		changed.ExecutionLimit = 1
 	}
-	return job.Subtree{Children: children, Join: &join}
+	return changed
 }
 
 type trialUnit struct {
@@ -60,29 +60,30 @@ func (t trialUnit) wrapUnit(unit job.Unit) job.Unit {
 	return trialUnitKind.WrapUnit(unit, trialUnit{t.Trace, unit.Payload, t.TestsOnlyApplication}, t.Trace)
 }
 
+// recordTrial is recording.RecordDeferredTrace for the job's workload with the changes of request.
+func (u *fixUnit) recordTrial(request repair.Request) (job.Result, recording.StoredTrace, error) {
+	workload := applyTrial(u.original.Workload, u.source, request)
+	result, stored, err := recording.RecordDeferredTrace(u.ctx, u.spec, u.environment, workload, u.original.Servers)
+	u.statistics.CPUSeconds += result.Summary.Statistics.CPUSeconds
+	result.Summary.Statistics = report.Statistics{}
+	return result, stored, err
+}
+
 // startTrial rejects a trial with the Error of its result.
-func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Result, err error) {
-	hash, err := u.recordScript(request)
+func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (job.Result, error) {
+	result, stored, err := u.recordTrial(request)
 	if isTargetError(err) {
 		result.Error = err.Error()
 		// A target without an in-process recorder rejects the unchanged script too.
-		if _, err = u.recordScript(repair.Request{HasOneExecution: true}); isTargetError(err) {
+		if _, _, err = u.recordTrial(repair.Request{HasOneExecution: true}); isTargetError(err) {
 			result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes})
 			return result, nil
 		}
-		return result, err
-	} else if err != nil {
+	}
+	if err != nil || result.Error != "" {
 		return result, err
 	}
-	tracePath, err := u.environment.GetBlobPath(u.ctx, hash)
-	if err != nil {
-		return result, err
-	}
-	header, err := trace.ReadHeader(tracePath)
-	if err != nil {
-		return result, err
-	}
-	changed, err := trace.ReadExecution(tracePath, 0)
+	tracePath, err := u.environment.GetBlobPath(u.ctx, stored.Hash)
 	if err != nil {
 		return result, err
 	}
@@ -94,20 +95,12 @@ func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (result job.Res
 			return job.Result{Error: "the insertions change what the script writes"}, nil
 		}
 	}
-	result.Summary.Recording = &report.Recording{Trace: hash}
-	switch {
-	case !changed.Execution.IsDeferred():
-		result.Children = listExecutionUnits(digest.Hash{}, header.ExecutionCount)
-		if !request.HasOneExecution {
-			result.Children = append(result.Children, listRaceUnits(hash, changed.Execution)...)
-		}
-	case request.SelectsConcurrently:
-		result.Children = listExecutionUnits(hash, 1)
-	default:
-		arguments := selectionArguments{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication}
-		result.Children = append([]job.Unit{selectionKind.NewUnit(arguments, hash)}, listExecutionUnits(hash, 1)...)
+	result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)
+	if !request.HasOneExecution {
+		races := selectionArguments{Trace: stored.Hash, JudgesOnlyRaces: true}.listPlanUnits(stored)
+		result.Children = append(result.Children, races...)
 	}
-	return result.WrapUnits(trialUnit{Trace: hash, TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit), nil
+	return result.WrapUnits(trialUnit{Trace: stored.Hash, TestsOnlyApplication: request.TestsOnlyApplication}.wrapUnit), nil
 }
 
 // compareEffects is repair.HaveSameEffects for the first execution at changedPath.

@@ -7,12 +7,15 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
+
+// rootSizeLimit is the size of a first execution that server processes reach in about a quarter of a second. A larger one starts
+// again in a unit of firstRecordingKind.
+const rootSizeLimit = 10_000
 
 // firstRecordingKind records the deferred trace of a large script beside a unit of selectionKind. The argument is the script.
 const firstRecordingKind job.Kind[digest.Hash] = "record-first"
@@ -21,11 +24,23 @@ func recordFirstExecution(
 	ctx context.Context, spec job.Spec, _ job.Unit, environment job.Environment, script digest.Hash,
 ) (job.Result, error) {
 	spec.Trace = script
-	result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MustDefer)
-	if stored.First.IsDeferred() {
-		startDeferredTrace(&result, stored, acceptsStorageExecutions(spec))
-	} else {
-		startTrace(&result, spec, stored)
+	result, stored, err := recording.RecordScript(ctx, spec, environment, 0)
+	startTrace(&result, stored, true)
+	return result, err
+}
+
+// recordScript is the root unit of a script.
+func recordScript(ctx context.Context, spec job.Spec, environment job.Environment) (job.Result, error) {
+	result, stored, err := recording.RecordScript(ctx, spec, environment, rootSizeLimit)
+	mayRecordAgain := recording.NeedsAllExecutions(spec) || recording.RaisesSelectionBudget(spec, stored.First)
+	switch {
+	case stored.First.IsUnrecorded():
+		result.Summary.Recording = nil
+		result.Children = []job.Unit{firstRecordingKind.NewUnit(spec.Trace, spec.Trace), selectionArguments{Trace: stored.Hash}.newUnit(0)}
+	case stored.ExecutionCount > 0 && mayRecordAgain && !stored.First.IsDeferred():
+		result.Children = []job.Unit{{}}
+	default:
+		startTrace(&result, stored, false)
 	}
 	return result, err
 }
@@ -36,16 +51,7 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 		return dispatchUnit(ctx, spec, unit, environment)
 	}
 	if spec.IsScript {
-		result, stored, err := recording.RecordScript(ctx, spec, environment, protocol.MayDefer)
-		mayRecordAgain := recording.NeedsAllExecutions(spec) || recording.RaisesSelectionBudget(spec, stored.First)
-		if startTrace(&result, spec, stored); stored.First.IsUnrecorded() {
-			arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: acceptsStorageExecutions(spec)}
-			selection := selectionKind.NewUnit(arguments, stored.Hash)
-			result.Summary.Recording, result.Children = nil, []job.Unit{firstRecordingKind.NewUnit(spec.Trace, spec.Trace), selection}
-		} else if stored.ExecutionCount > 0 && mayRecordAgain && !stored.First.IsDeferred() {
-			result.Children = []job.Unit{{}}
-		}
-		return result, err
+		return recordScript(ctx, spec, environment)
 	}
 	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
 	if err != nil {
@@ -58,12 +64,8 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	if header, err := trace.ReadHeader(tracePath); err == nil && header.Target == spec.Target.String() {
 		result, stored, err := recording.RecordOmittedExecutions(ctx, spec, environment, tracePath)
 		if result.Summary.Recording != nil || err != nil {
-			startTrace(&result, spec, stored)
+			startTrace(&result, stored, false)
 			return result, err
-		}
-		if first, err := trace.ReadFileWithoutData(tracePath); err == nil && (first.Execution.IsDeferred() || first.Execution.HasDeferredRaces()) {
-			startTrace(&result, spec, recording.StoredTrace{Hash: spec.Trace, ExecutionCount: header.ExecutionCount, First: first.Execution})
-			return result, nil
 		}
 	}
 	result, err := dispatchUnit(ctx, spec, unit, environment)
@@ -108,15 +110,13 @@ func lacksScheduleSearch(spec job.Spec, tracePath string) bool {
 	return err == nil && first.Target != "" && first.Target != spec.Target.String() && !slices.ContainsFunc(first.Execution.Coverage, statesBound)
 }
 
-// startTrace sets the children of the unit that has stored the job's trace.
-func startTrace(result *job.Result, spec job.Spec, stored recording.StoredTrace) {
+// startTrace sets the children of the unit that has stored the job's trace. isSearching means that another unit has started
+// the search of schedules.
+func startTrace(result *job.Result, stored recording.StoredTrace, isSearching bool) {
 	switch {
 	case stored.First.IsDeferred():
-		arguments := selectionArguments{Trace: stored.Hash, HasStorageExecutions: stored.ExecutionCount > 1 && acceptsStorageExecutions(spec)}
-		result.Children = []job.Unit{selectionKind.NewUnit(arguments, stored.Hash)}
-		startDeferredTrace(result, stored, arguments.HasStorageExecutions)
-	case stored.First.HasDeferredRaces():
-		result.Children = append(listStoredExecutionUnits(stored.Hash, stored), listRaceUnits(stored.Hash, stored.First)...)
+		plan := selectionArguments{Trace: stored.Hash, JudgesOnlyRaces: isSearching}.listPlanUnits(stored)
+		result.Children = append(plan, listStoredExecutionUnits(stored.Hash, stored)...)
 	case stored.ExecutionCount == 1:
 		result.Children = []job.Unit{{}}
 	default:

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 
-	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
@@ -20,62 +18,41 @@ import (
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
-// selectionKind runs beside the recording or the exploration of a deferred trace. It searches the other schedules, and then
-// records and starts the executions that the job lacks. A costly search proceeds in rounds of children and a join of the same kind.
+// selectionKind is a unit of the target's judge.Plan. That runs beside the recording or the exploration of a deferred trace,
+// searches the other schedules, judges the races, and then records and starts the executions that the job lacks.
 const selectionKind job.Kind[selectionArguments] = "selection"
+
+// The report.Recording.Revision of a trace with the result of the search, and of one that also has that of the races.
+const searchRevision, raceRevision = 2, 3
 
 type selectionArguments struct {
 	// Trace has the script and the servers. Zero stands for the trace of the job.
 	Trace digest.Hash
-	// Insertions change the script.
-	Insertions repair.Change
-	// Part is that of protocol.SelectionRequest.
-	Part protocol.SelectionPart
-	// TestsOnlyApplication is that of trace.Workload.
-	TestsOnlyApplication bool
-	// These are those of protocol.SelectionRequest.
-	HasStorageExecutions, JudgesRaces, RetainsRaces bool
+	// Trial, unless nil, changes the script.
+	Trial *repair.Request
+	// JudgesOnlyRaces means that another plan searches the schedules.
+	JudgesOnlyRaces bool
+	Batch           job.BatchNumber
 }
 
-// selectionOutput is the blob that a unit of selectionKind passes to its children and to the join. Data is the
-// protocol.SelectionResult.Outcomes of Part, or its Progress if Part is zero.
-type selectionOutput struct {
-	Part protocol.SelectionPart
-	Data []byte
+func (a selectionArguments) newUnit(batch job.BatchNumber) job.Unit {
+	a.Batch = batch
+	return selectionKind.NewUnit(a, a.Trace)
 }
 
-// listRaceUnits returns the unit that judges the deferred races of first, if it has any. traceHash is that of its trace.
-func listRaceUnits(traceHash digest.Hash, first sdktrace.Execution) []job.Unit {
-	if !first.HasDeferredRaces() {
+// listPlanUnits returns the first unit of the plan for a deferred trace, unless it has nothing to do.
+func (a selectionArguments) listPlanUnits(stored recording.StoredTrace) []job.Unit {
+	if a.JudgesOnlyRaces && stored.Races.IsZero() {
 		return nil
 	}
-	return []job.Unit{selectionKind.NewUnit(selectionArguments{Trace: traceHash, JudgesRaces: true}, traceHash)}
-}
-
-// acceptsStorageExecutions reports whether a record command selects them as the job would. It does not know the job's options.
-func acceptsStorageExecutions(spec job.Spec) bool {
-	return !recording.NeedsAllExecutions(spec) && spec.Options.RunBudget == 0
-}
-
-// startDeferredTrace adds the units that explore stored, whose first execution is deferred, to result.
-func startDeferredTrace(result *job.Result, stored recording.StoredTrace, hasStorageExecutions bool) {
-	if !hasStorageExecutions {
-		stored.ExecutionCount = 1
-	} else {
-		stored.First.Coverage = slices.DeleteFunc(slices.Clone(stored.First.Coverage), func(entry sdktrace.ScheduleCoverage) bool {
-			return entry.Kind == sdktrace.DeferredExecutions
-		})
-		result.Summary.AddCoverage(finding.ListScheduleCoverage(stored.First)...)
-		result.Children = append(result.Children, listRaceUnits(stored.Hash, stored.First)...)
-	}
-	result.Children = append(result.Children, listStoredExecutionUnits(stored.Hash, stored)...)
+	return []job.Unit{selectionKind.NewUnit(a, a.Trace, stored.Races)}
 }
 
 func executeSelectionUnit(
 	ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment, arguments selectionArguments,
 ) (result job.Result, err error) {
-	request, err := arguments.readRequest(ctx, environment, unit.Unwrap(nil, arguments.Trace).Blobs)
-	if err != nil {
+	request := protocol.PlanRequest{JudgesOnlyRaces: arguments.JudgesOnlyRaces}
+	if request.Request, err = job.ReadPlanRequest(ctx, environment, arguments.Batch, unit.Unwrap(nil, arguments.Trace).Blobs); err != nil {
 		return result, err
 	}
 	tracePath, err := environment.GetBlobPath(ctx, cmp.Or(arguments.Trace, spec.Trace))
@@ -86,6 +63,12 @@ func executeSelectionUnit(
 	if err != nil {
 		return describeInputError(err)
 	}
+	request.Workload = source.Workload
+	request.Servers = source.Servers
+	if arguments.Trial != nil {
+		request.Workload = applyTrial(source.Workload, sourcetext.ParseWorkload(source.Workload), *arguments.Trial)
+	}
+	recording.ApplyOptions(spec, &request.Workload)
 	client, err := protocol.AcquireTarget(ctx, environment, spec)
 	if err != nil {
 		return result, err
@@ -94,98 +77,47 @@ func executeSelectionUnit(
 		client.Close()
 		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 	}()
-	request.Workload, request.Servers, request.OutputPath = source.Workload, source.Servers, filepath.Join(client.GetDirectory(), "all.trace")
-	request.Workload.TestsOnlyApplication = arguments.TestsOnlyApplication
-	if !arguments.JudgesRaces && !arguments.RetainsRaces { // Otherwise the executions of the record command, which has had no options, must recur.
-		recording.ApplyOptions(spec, &request.Workload)
-	}
-	if kind := arguments.getDeferredKind(spec); len(request.Progress) == 0 && kind != "" {
-		if request.Progress, err = source.Execution.GetDeferredWork(kind); err != nil {
-			return describeInputError(err)
-		}
-	}
-	if len(arguments.Insertions) > 0 {
-		request.Workload.Files = sourcetext.ParseWorkload(source.Workload).ApplyInsertions(arguments.Insertions)
-	}
-	selected, err := client.SelectExecutions(request)
-	switch targetError, isFinal := errors.AsType[*protocol.TargetError](err); {
-	case isFinal:
-		if result.Error = targetError.Message; !spec.Options.SkipCounting {
+	request.OutputPath = filepath.Join(client.GetDirectory(), "all.trace")
+	reply, err := client.RunPlan(request)
+	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
+		result.Error = targetError.Message
+		if !spec.Options.SkipCounting {
 			result.Summary.Recording = &report.Recording{} // The script is invalid, as if it had been recorded in one unit.
 		}
 		return result, nil
-	case err != nil:
+	} else if err != nil {
 		return result, err
-	case selected.HasFailingRace:
-		arguments = selectionArguments{Trace: arguments.Trace, HasStorageExecutions: selected.HasStorageExecutions, RetainsRaces: true}
-		return job.Result{Children: []job.Unit{selectionKind.NewUnit(arguments, arguments.Trace)}}, nil
-	case len(selected.Progress)+len(selected.Outcomes) > 0:
-		return arguments.scheduleParts(ctx, environment, selected)
 	}
-	result.Summary.AddCoverage(finding.ListScheduleCoverage(selected.FirstExecution)...)
-	result.Summary.DeferredError = selected.FirstError // Its recording on server processes normally reports it.
-	result.Summary.Merge(finding.DecodeContractSummary(selected.FirstExecution))
-	if selected.StartIndex == selected.EndIndex {
-		return result, nil
+	if result, err = job.SchedulePlanReply(ctx, environment, arguments.Batch, reply.Reply, arguments.newUnit); err != nil {
+		return result, err
 	}
-	result.Summary.Recording = &report.Recording{Revision: 2}
-	if arguments.RetainsRaces {
-		result.Summary.Recording.Revision++
-	}
-	stored, err := recording.StoreTrace(ctx, spec, environment, request.OutputPath, &result)
-	if stored.ExecutionCount > 0 {
-		result.Children = listExecutionUnits(stored.Hash, stored.ExecutionCount)[min(max(1, selected.StartIndex), stored.ExecutionCount):]
+	first := sdktrace.Execution{Coverage: reply.Coverage}
+	result.Summary.AddCoverage(finding.ListScheduleCoverage(first)...)
+	result.Summary.DeferredError = reply.FirstError // Its recording on server processes normally reports it.
+	result.Summary.Merge(finding.DecodeContractSummary(first))
+	if reply.StartIndex > 0 {
+		err = startSelectedExecutions(ctx, spec, environment, request.OutputPath, reply, &result)
 	}
 	return result, err
 }
 
-// getDeferredKind returns the work in a.Trace from which the first unit continues, or "" if it starts anew.
-func (a selectionArguments) getDeferredKind(spec job.Spec) string {
-	switch {
-	case a.JudgesRaces:
-		return sdktrace.DeferredRaces
-	case a.RetainsRaces || a.Trace.IsZero() || !acceptsStorageExecutions(spec):
-		return ""
+// startSelectedExecutions stores the trace at tracePath, and adds the units of its new executions to result.
+func startSelectedExecutions(
+	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string, reply protocol.PlanReply, result *job.Result,
+) error {
+	result.Summary.Recording = &report.Recording{Revision: searchRevision}
+	if reply.HasRaces {
+		result.Summary.Recording.Revision = raceRevision
 	}
-	return sdktrace.DeferredExecutions
-}
-
-// readRequest returns a request with the progress and the outcomes in blobs.
-func (a selectionArguments) readRequest(
-	ctx context.Context, environment job.Environment, blobs []digest.Hash,
-) (protocol.SelectionRequest, error) {
-	request := protocol.SelectionRequest{
-		Part: a.Part, HasStorageExecutions: a.HasStorageExecutions, JudgesRaces: a.JudgesRaces, RetainsRaces: a.RetainsRaces,
+	stored, err := recording.StoreTrace(ctx, spec, environment, tracePath, result)
+	if reply.StartIndex >= stored.ExecutionCount {
+		return err
 	}
-	outputs := make([]selectionOutput, len(blobs))
-	for index, hash := range blobs {
-		if err := job.DecodeBlob(ctx, environment, hash, &outputs[index]); err != nil {
-			return request, err
-		}
+	units := listExecutionUnits(stored.Hash, stored.ExecutionCount)[reply.StartIndex:]
+	if result.Join == nil {
+		result.Children = units
+	} else {
+		result.AddIndependentSubtrees(job.Subtree{Children: units})
 	}
-	slices.SortFunc(outputs, func(first, second selectionOutput) int { return first.Part.End - second.Part.End })
-	for _, output := range outputs {
-		if output.Part.End == 0 {
-			request.Progress = output.Data
-		} else {
-			request.Outcomes = append(request.Outcomes, output.Data)
-		}
-	}
-	return request, nil
-}
-
-// scheduleParts returns the result that outputs an unfinished selection, with a child for each of its parts.
-func (a selectionArguments) scheduleParts(
-	ctx context.Context, environment job.Environment, selected protocol.SelectionResult,
-) (job.Result, error) {
-	output := selectionOutput{a.Part, slices.Concat(selected.Progress, selected.Outcomes)}
-	hash, err := environment.PutBlob(ctx, codec.MustMarshal(output))
-	result := job.Result{Outputs: []digest.Hash{hash}}
-	if len(selected.Parts) > 0 {
-		result.Join = new(selectionKind.NewUnit(a, a.Trace))
-	}
-	for _, a.Part = range selected.Parts {
-		result.Children = append(result.Children, selectionKind.NewUnit(a, a.Trace, hash))
-	}
-	return result, err
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/codec"
@@ -64,11 +65,31 @@ func PassSharedScenarios(ctx context.Context, spec job.Spec, unit job.Unit, envi
 	}}
 	request := protocol.RecordRequest{Workload: empty.GetSource(), Servers: empty.ListServers()}
 	request.Workload.ExecutionLimit = 1
-	if spec.Trace, _, err = recordInTarget(ctx, spec, environment, request); err != nil {
+	if spec.Trace, err = recordInTarget(ctx, spec, environment, request); err != nil {
 		return job.Result{}, err
 	}
 	return executeClassUnit(ctx, spec, unit, environment, func(u *classUnit) (job.Result, error) {
 		_, err := u.requestLifecycle(protocol.LifecycleRequest{RunBudget: spec.Options.RunBudget, HasOnlySharedScenarios: true})
 		return job.Result{}, err
 	})
+}
+
+// recordInTarget stores the trace of request, whose OutputPath it sets.
+func recordInTarget(
+	ctx context.Context, spec job.Spec, environment job.Environment, request protocol.RecordRequest,
+) (hash digest.Hash, err error) {
+	client, err := protocol.AcquireTarget(ctx, environment, spec)
+	if err != nil {
+		return hash, err
+	}
+	defer client.Close()
+	request.OutputPath = filepath.Join(client.GetDirectory(), "recorded.trace")
+	if err := client.RecordWorkload(request); err != nil {
+		return hash, err
+	}
+	content, err := job.ReadOutputFile(request.OutputPath)
+	if err == nil {
+		hash, err = environment.PutBlob(ctx, content)
+	}
+	return hash, err
 }

@@ -8,9 +8,9 @@ type RecordRequest struct {
 	Servers  []trace.Server
 	// OutputPath receives the trace file.
 	OutputPath string
-	// MayDefer lets the target write only a first execution, and leave the others to SelectExecutions.
-	// MustDefer asks for that even if the selection is cheap.
-	MayDefer, MustDefer bool
+	// PlanPath, unless empty, lets the target leave the search of schedules and the races to RunPlan. IsDeferred then holds for
+	// the first execution, and PlanPath receives the initial state of the races, if there are any.
+	PlanPath string
 }
 
 // RecordWorkload needs no opened trace. An error of the script is a *TargetError.

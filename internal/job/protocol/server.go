@@ -17,10 +17,9 @@ import (
 // unless they come from MarkTransient.
 type Target interface {
 	FileTarget
-	// Describe, RecordWorkload and SelectExecutions need no previous Open.
+	// Describe, RecordWorkload and RunPlan need no previous Open.
 	Describe() Declarations
 	RecordWorkload(request RecordRequest) error
-	SelectExecutions(request SelectionRequest) (SelectionResult, error)
 	Open(request OpenRequest) (Declarations, error)
 	Explore(options explore.Options) (explore.ExportedResult, error)
 	// JudgeImages returns one result of explore.EncodeOutcome per state.
@@ -29,12 +28,15 @@ type Target interface {
 	GetCoverage() []task.Coverage
 	ListRestartCalls(request ReplayRequest) (RestartCalls, error)
 	Replay(request ReplayRequest) (ReplayResult, error)
+	RunPlan(request PlanRequest) (PlanReply, error)
 	ScreenFaults(request FaultRequest) (FaultResult, error)
 	ScreenWorkload(request ScreenRequest) (ScreenResult, error)
 	SearchLifecycle(request LifecycleRequest) (LifecycleResult, error)
 }
 
 type transientError struct{ error }
+
+func (e transientError) Unwrap() error { return e.error }
 
 // MarkTransient gives err the code TransientError.
 func MarkTransient(err error) error { return transientError{err} }
@@ -66,10 +68,10 @@ func listHandlers(target Target) map[string]handler {
 		"RecordHistories":  newHandler(func(request HistoryRequest) (bool, error) { return true, target.RecordHistories(request) }),
 		"RecordWorkload":   newHandler(func(request RecordRequest) (bool, error) { return true, target.RecordWorkload(request) }),
 		"Replay":           newHandler(target.Replay),
+		"RunPlan":          newHandler(target.RunPlan),
 		"ScreenFaults":     newHandler(target.ScreenFaults),
 		"ScreenWorkload":   newHandler(target.ScreenWorkload),
 		"SearchLifecycle":  newHandler(target.SearchLifecycle),
-		"SelectExecutions": newHandler(target.SelectExecutions),
 	}
 }
 

@@ -3,15 +3,12 @@ package recording
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/trace"
-	"lakemoor.example/crashcut/internal/result/report"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -34,62 +31,46 @@ func RaisesSelectionBudget(spec job.Spec, first sdktrace.Execution) bool {
 	return spec.Options.RunBudget > explore.DefaultRunBudget && first.HasSelectionLimit()
 }
 
-// readIncompleteTrace returns the first execution at tracePath if that trace lacks executions which spec needs, and otherwise nil.
-func readIncompleteTrace(spec job.Spec, tracePath string) *trace.Trace {
-	if !NeedsAllExecutions(spec) && spec.Options.RunBudget <= explore.DefaultRunBudget {
-		return nil
-	}
-	first, err := trace.ReadFileWithoutData(tracePath)
+// hasPendingSelection reports whether a job has stored the trace of first before its selection had ended.
+func hasPendingSelection(first sdktrace.Execution) bool {
+	return first.IsDeferred() || first.HasDeferredRaces()
+}
+
+// lacksExecutions reports whether the options of spec need executions that the trace of first lacks.
+func lacksExecutions(spec job.Spec, first sdktrace.Execution) bool {
 	isOmission := func(entry sdktrace.ScheduleCoverage) bool {
 		return entry.Kind == sdktrace.RedundantExecutions || entry.Kind == sdktrace.ScheduleClasses && entry.Count > 1
 	}
-	if err != nil {
-		return nil // The first unit of the execution reports err.
-	}
-	hasOmission := slices.ContainsFunc(first.Execution.Coverage, isOmission) || first.Execution.IsDeferred() ||
-		first.Execution.HasDeferredRaces()
-	if (!hasOmission || !NeedsAllExecutions(spec)) && !RaisesSelectionBudget(spec, first.Execution) {
-		return nil
-	}
-	return first
+	hasOmission := slices.ContainsFunc(first.Coverage, isOmission) || hasPendingSelection(first)
+	return hasOmission && NeedsAllExecutions(spec) || RaisesSelectionBudget(spec, first)
 }
 
 // DescribeMissingExecutions returns the report.Summary.DeferredError of a job whose target has not recorded its trace, and so
 // cannot run RecordOmittedExecutions. It is empty if the job does not need that.
 func DescribeMissingExecutions(spec job.Spec, tracePath string) string {
+	if !NeedsAllExecutions(spec) {
+		return ""
+	}
 	spec.Options.RunBudget = 0 // The trace reports a limit of its recording by itself.
-	if readIncompleteTrace(spec, tracePath) == nil {
+	if first, err := trace.ReadFileWithoutData(tracePath); err != nil || !lacksExecutions(spec, first.Execution) {
 		return ""
 	}
 	return fmt.Sprintf("the trace omits executions that --contract %s must judge, and another build has recorded it; "+
 		"check its script instead, or record it with --executions", spec.Options.Contract)
 }
 
-// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with a deferred first execution.
-// The job then selects the others for its own contract and run budget. The result is empty if the job does not need that.
-func RecordOmittedExecutions(
-	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
-) (result job.Result, stored StoredTrace, err error) {
-	first := readIncompleteTrace(spec, tracePath)
-	if first == nil || first.Execution.IsDeferred() {
-		return result, stored, nil
+// RecordOmittedExecutions replaces the trace of spec, which its target has recorded, with a deferred one. The job then selects the
+// other executions for its own contract and run budget. The result is empty if the job does not need that.
+func RecordOmittedExecutions(ctx context.Context, spec job.Spec, environment job.Environment, tracePath string) (job.Result, StoredTrace, error) {
+	first, err := trace.ReadFileWithoutData(tracePath)
+	if err != nil || !hasPendingSelection(first.Execution) && !lacksExecutions(spec, first.Execution) {
+		return job.Result{}, StoredTrace{}, nil //nolint:nilerr // The first unit of the execution reports err.
 	}
-	client, err := protocol.AcquireTarget(ctx, environment, spec)
-	if err != nil {
-		return result, stored, err
+	ApplyOptions(spec, &first.Workload)
+	result, stored, err := RecordDeferredTrace(ctx, spec, environment, first.Workload, first.Servers)
+	if recorded := result.Summary.Recording; recorded != nil {
+		recorded.Revision = 1
+		recorded.FirstDigest = digest.Hash{} // No unit has judged the earlier trace.
 	}
-	defer func() {
-		client.Close()
-		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
-	}()
-	request := protocol.RecordRequest{Workload: first.Workload, Servers: first.Servers, MustDefer: true}
-	request.OutputPath = filepath.Join(client.GetDirectory(), traceName)
-	ApplyOptions(spec, &request.Workload)
-	if err := client.RecordWorkload(request); err != nil {
-		return result, stored, err
-	}
-	result.Summary.Recording = &report.Recording{Revision: 1}
-	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
-	result.Summary.Recording.FirstDigest = digest.Hash{} // No unit has judged the earlier trace.
 	return result, stored, err
 }

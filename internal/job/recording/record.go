@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
@@ -22,12 +24,14 @@ import (
 
 const (
 	traceName = "recorded.trace"
+	// planName is the protocol.RecordRequest.PlanPath beside a trace.
+	planName = "races.plan"
 	// maximumOutputLength bounds the end of a recorder's output that a job keeps.
 	maximumOutputLength = 16 << 10
 )
 
 // runRecorder leaves the trace in the scratch directory, unless its result has an Error.
-func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment, deferral string) (result job.Result, err error) {
+func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment, sizeLimit int) (result job.Result, err error) {
 	source, err := ReadScript(ctx, environment, spec.Trace)
 	if err != nil {
 		return result, err
@@ -45,7 +49,8 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	command := environment.NewCommand(ctx, targetPath, append(arguments, filepath.Join(ScriptDirectory, source.Main))...)
 	command.Stdout, command.Stderr = &output, &output
 	command.Env = append(command.Environ(), fmt.Sprintf("%s=%s %s", recordbatch.TargetVariable, spec.Target, targetPath),
-		protocol.RetryVariable+"=1", protocol.DeferralVariable+"="+deferral)
+		protocol.RetryVariable+"=1", protocol.PlanPathVariable+"="+filepath.Join(directory, planName),
+		fmt.Sprintf("%s=%d", protocol.SizeLimitVariable, sizeLimit))
 	stopMonitor := job.MonitorScratchSpace(directory)
 	err = sandbox.RunCommand(command)
 	if spaceErr := stopMonitor(); spaceErr != nil || command.ProcessState == nil {
@@ -73,14 +78,16 @@ type StoredTrace struct {
 	First          sdktrace.Execution
 	// ExecutionCost is the cost of the first execution, or 0 if it is unknown.
 	ExecutionCost int64
+	// Races is zero, or the result of job.StorePlanState for the races of a deferred trace.
+	Races digest.Hash
 }
 
 // RecordScript records the script of spec, and stores its trace. A mistake in the script is a result with an Error.
-// deferral is the value of protocol.DeferralVariable.
+// sizeLimit is the value of protocol.SizeLimitVariable.
 func RecordScript(
-	ctx context.Context, spec job.Spec, environment job.Environment, deferral string,
+	ctx context.Context, spec job.Spec, environment job.Environment, sizeLimit int,
 ) (result job.Result, stored StoredTrace, err error) {
-	if result, err = runRecorder(ctx, spec, environment, deferral); err == nil && result.Error == "" {
+	if result, err = runRecorder(ctx, spec, environment, sizeLimit); err == nil && result.Error == "" {
 		stored, err = StoreTrace(ctx, spec, environment, filepath.Join(environment.GetScratchDirectory(), traceName), &result)
 	}
 	return result, stored, err
@@ -107,7 +114,46 @@ func StoreTrace(ctx context.Context, spec job.Spec, environment job.Environment,
 	recorded, cost := result.Summary.Recording, measureCost(first)
 	recorded.Cost, recorded.FirstDigest = cost*int64(header.ExecutionCount), hashEvents(first)
 	recorded.Trace, err = environment.PutBlob(ctx, content)
-	return StoredTrace{recorded.Trace, header.ExecutionCount, first.Execution, cost}, err
+	stored := StoredTrace{Hash: recorded.Trace, ExecutionCount: header.ExecutionCount, First: first.Execution, ExecutionCost: cost}
+	if err == nil && first.Execution.IsDeferred() {
+		stored.Races, err = storeRaces(ctx, environment, filepath.Join(filepath.Dir(path), planName))
+	}
+	return stored, err
+}
+
+func storeRaces(ctx context.Context, environment job.Environment, planPath string) (digest.Hash, error) {
+	state, err := job.ReadOutputFile(planPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return digest.Hash{}, nil
+	} else if err != nil {
+		return digest.Hash{}, err
+	}
+	return job.StorePlanState(ctx, environment, state)
+}
+
+// RecordDeferredTrace is RecordScript for a workload that the target records in its own process. An error of the script is
+// a *protocol.TargetError.
+func RecordDeferredTrace(
+	ctx context.Context, spec job.Spec, environment job.Environment, workload sdktrace.Workload, servers []sdktrace.Server,
+) (result job.Result, stored StoredTrace, err error) {
+	client, err := protocol.AcquireTarget(ctx, environment, spec)
+	if err != nil {
+		return result, stored, err
+	}
+	defer func() {
+		client.Close()
+		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
+	}()
+	request := protocol.RecordRequest{
+		Workload: workload, Servers: servers,
+		OutputPath: filepath.Join(client.GetDirectory(), traceName), PlanPath: filepath.Join(client.GetDirectory(), planName),
+	}
+	if err := client.RecordWorkload(request); err != nil {
+		return result, stored, err
+	}
+	result.Summary.Recording = &report.Recording{}
+	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
+	return result, stored, err
 }
 
 // hashEvents returns a hash of what the numbers in a crash of recorded refer to.

@@ -42,8 +42,6 @@ type Request struct {
 	HasOneExecution bool
 	// TestsOnlyApplication is that of trace.Workload. It is the same for all trials of a job.
 	TestsOnlyApplication bool
-	// SelectsConcurrently records the further executions beside the first. It does not change the result.
-	SelectsConcurrently bool
 }
 
 func (r Request) isEqual(other Request) bool {

@@ -20,17 +20,19 @@ func ListExecutionCoverage(recorded *trace.Trace) []report.CoverageEntry {
 	return entries
 }
 
+// hiddenKinds are the values of trace.ScheduleCoverage.Kind that no report lists.
+var hiddenKinds = []string{
+	trace.ContractSummary, trace.CoveredPairs, trace.DeferredExecutions, trace.DeferredRaces, trace.CallOrders, trace.TracerEngine,
+}
+
 // ListScheduleCoverage returns the entries of ListExecutionCoverage about other schedules.
 func ListScheduleCoverage(execution trace.Execution) (entries []report.CoverageEntry) {
-	if execution.IsDeferred() {
-		return nil
-	}
 	if count := execution.UntriedRaceCount; count > 0 {
 		const text = "orders of requests that need more --executions"
 		entries = append(entries, report.CoverageEntry{Kind: untriedRaces, Text: text, Count: int64(count)})
 	}
 	for _, entry := range execution.Coverage {
-		if !slices.Contains([]string{trace.ContractSummary, trace.CoveredPairs, trace.DeferredRaces, trace.CallOrders, trace.TracerEngine}, entry.Kind) {
+		if !slices.Contains(hiddenKinds, entry.Kind) {
 			entries = append(entries, report.CoverageEntry{Kind: report.CoverageKind(entry.Kind), Text: entry.Text, Count: int64(entry.Count)})
 		}
 	}
