@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	tracefile "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -23,6 +24,8 @@ type RaceFacts struct {
 	RaceSize int
 	// Signatures are those of the executions that earlier generations have judged.
 	Signatures []recorder.Signature
+	// Skeletons are those of the executions for the file system's layer that the job explores.
+	Skeletons []tracefile.Skeleton
 	// SkipsProgram means that the program is known to fail. It may change within a generation, because RacePlan then ignores
 	// the program.
 	SkipsProgram bool
@@ -71,11 +74,11 @@ type RacePlan struct {
 	HasProgramFailure bool
 }
 
-// NewRacePlan returns a plan that has judged none of queue.
-func NewRacePlan(queue recorder.RaceQueue) *RacePlan {
+// NewRacePlan returns a plan that has judged none of queue. skeletons are those of RaceFacts.
+func NewRacePlan(queue recorder.RaceQueue, skeletons []tracefile.Skeleton) *RacePlan {
 	p := &RacePlan{
 		Successors: queue.Races, Signatures: queue.Signatures, Limits: queue.Limits,
-		Facts: RaceFacts{RaceSize: queue.ExecutionSize + raceBaseSize}, DeadlockErrors: queue.DeadlockErrors,
+		Facts: RaceFacts{RaceSize: queue.ExecutionSize + raceBaseSize, Skeletons: skeletons}, DeadlockErrors: queue.DeadlockErrors,
 	}
 	p.beginGeneration()
 	return p

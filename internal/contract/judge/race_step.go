@@ -6,9 +6,43 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	tracefile "lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/step"
+	"lakemoor.example/crashcut/sdk/trace"
 )
+
+// repeatsTurns reports whether race repeats, on production servers, an execution in which the ranks take turns. Such a race
+// usually differs from that only in its messages. The other races on those servers are always explored, and so are their first disks.
+func repeatsTurns(race recorder.Race) bool {
+	return race.HasProductionServers && race.RankOrder != 0 && race.Preemption == 0
+}
+
+// listSkeletons returns those of the further executions of layer, if a race may refine them.
+func listSkeletons(layer recorder.StorageLayer) (skeletons []tracefile.Skeleton) {
+	if !slices.ContainsFunc(layer.Races.Races, repeatsTurns) {
+		return nil
+	}
+	for _, recorded := range layer.Executions[1:] {
+		order, err := trace.BuildOrder(recorded)
+		if err != nil { // The job reports it.
+			continue
+		}
+		if skeleton := tracefile.NewSkeleton(trace.Indexed{Trace: recorded, Order: order}); skeleton != nil {
+			skeletons = append(skeletons, *skeleton)
+		}
+	}
+	return skeletons
+}
+
+// isRefinement reports whether the job explores all crashes of recorded, the result of race, in another execution.
+func (f RaceFacts) isRefinement(race recorder.Race, recorded *trace.Trace) bool {
+	if !repeatsTurns(race) {
+		return false
+	}
+	order, err := trace.BuildOrder(recorded)
+	return err == nil && tracefile.RefinesAny(trace.Indexed{Trace: recorded, Order: order}, f.Skeletons)
+}
 
 // RunRaces is the step.Kind of a RacePlan.
 func (v *Evaluator) RunRaces(ctx context.Context, facts RaceFacts, races []recorder.Race) ([]RaceOutcome, step.Work, error) {
@@ -33,6 +67,9 @@ func (v *Evaluator) RunRaces(ctx context.Context, facts RaceFacts, races []recor
 			continue
 		}
 		facts.Signatures = append(slices.Clip(facts.Signatures), recorded.Signature)
+		if facts.isRefinement(race, recorded.Trace) {
+			continue
+		}
 		recorded.Trace.Execution.Index = 1 // An oracle then accepts that it lacks some marks.
 		outcome.Storage = judge.judgeStorage(recorded.Trace)
 		if facts.SkipsProgram || !v.oracle.hasProgramFailure(recorded.Trace) {

@@ -49,7 +49,7 @@ func (v *Evaluator) StartPlan(ctx context.Context) ([]*trace.Trace, *Plan, error
 	if err != nil || len(layer.Races.Races)+len(layer.Races.DeadlockErrors) == 0 {
 		return layer.Executions, &Plan{}, err
 	}
-	return layer.Executions, &Plan{Races: NewRacePlan(layer.Races)}, nil
+	return layer.Executions, &Plan{Races: NewRacePlan(layer.Races, listSkeletons(layer))}, nil
 }
 
 // SelectExecutions runs a whole Plan in this process, and returns all executions of the job.

@@ -30,8 +30,7 @@ func ComputeSignature(t trace.Indexed) xxh3.Uint128 {
 		if event.IsFaultMark(trace.DiskError, trace.ServerKill, trace.PowerLoss, trace.RankKill) {
 			event.Data = nil
 		}
-		history := appendFields(histories[event.Process], []string{event.Path, event.NewPath, event.Name}, event.Data,
-			int64(event.Op), int64(event.Call), int64(event.ConcurrentCount), int64(event.Handle), event.Offset, event.Length)
+		history := appendEvent(histories[event.Process], &event)
 		if send := t.Order.GetSend(int32(index)); send != trace.None && hasPartialClocks {
 			history = binary.AppendVarint(binary.AppendVarint(history, int64(t.Events[send].Process)), positions[1+send])
 		}
@@ -52,12 +51,21 @@ func ComputeSignature(t trace.Indexed) xxh3.Uint128 {
 	for _, history := range histories {
 		encoded = append(binary.AppendVarint(encoded, int64(len(history))), history...)
 	}
-	for _, call := range t.Calls {
+	return xxh3.Hash128(appendCalls(encoded, t.Calls))
+}
+
+func appendEvent(encoded []byte, event *trace.Event) []byte {
+	return appendFields(encoded, []string{event.Path, event.NewPath, event.Name}, event.Data,
+		int64(event.Op), int64(event.Call), int64(event.ConcurrentCount), int64(event.Handle), event.Offset, event.Length)
+}
+
+func appendCalls(encoded []byte, calls []trace.Call) []byte {
+	for _, call := range calls {
 		encoded = appendFields(encoded, []string{call.Path, call.NewPath, call.Name}, call.Data, call.Offset, int64(call.Parent),
 			int64(call.FileID), int64(call.DirectoryID), int64(call.NewDirectoryID), int64(call.ReplacedID))
 		encoded = strconv.AppendBool(encoded, call.Created)
 	}
-	return xxh3.Hash128(encoded)
+	return encoded
 }
 
 func appendFields(encoded []byte, texts []string, data []byte, numbers ...int64) []byte {
