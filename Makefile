@@ -5,12 +5,14 @@ VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=false -ldflags='-s -w'
 ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 # `make lint` runs go vet.
-TEST = $(GO) test -count=1 -vet=off -timeout 30m
-# go test starts packages in this order, so those that take longest are first.
-PACKAGES = ./test/fault ./test/mutants ./test/schedules ./cmd/crashcut ./examples/programs ./internal/input/tracer ./test/differential ./internal/class/check \
-	./stripefs ./test/designs ./test/enginefaults ./...
+TEST = $(GO) test -count=1 -vet=off -timeout 30m $(TEST_FLAGS)
+# go test starts packages in the order of its arguments, so those that take longest are first.
+# The tests of ENGINE_PACKAGES only compute, and those of OTHER_PACKAGES also wait for processes and timers.
+ENGINE_PACKAGES = test/mutants test/schedules test/designs test/enginefaults stripefs test/differential internal/class/check internal/contract/lifecycle
+OTHER_PACKAGES = cmd/crashcut examples/programs internal/input/tracer cmd/stripefs \
+	$(filter-out test/fault $(ENGINE_PACKAGES),$(patsubst $(shell $(GO) list -m)/%,%,$(shell $(GO) list -e ./...)))
 
-.PHONY: build test test-all test-cases test-missed-bugs test-fault-builds test-upgrade test-staged test-delays race lint demo dist clean
+.PHONY: build test test-all test-faults test-engines test-others test-cases test-missed-bugs test-fault-builds test-upgrade test-staged test-delays build-race race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
@@ -18,13 +20,21 @@ build:
 # The fault scenarios run without another package, so that two cores suffice. The skipped one injects its faults in turn, which takes minutes.
 test:
 	$(TEST) -short -skip '^TestPromisesHoldUnderFaults$$' ./test/fault
-	$(TEST) -short -skip '^Test(PromisesHoldUnderFaults|QuickJobs)$$' ./...
+	$(TEST) -short $(addprefix ./,$(OTHER_PACKAGES) $(ENGINE_PACKAGES))
 
-test-all:
-	$(TEST) $(PACKAGES)
+test-all: test-faults test-engines test-others
+
+test-faults:
+	$(TEST) ./test/fault
+
+test-engines:
+	$(TEST) $(addprefix ./,$(ENGINE_PACKAGES))
+
+test-others:
+	$(TEST) $(addprefix ./,$(OTHER_PACKAGES))
 
 test-cases:
-	$(TEST) ./test/cases -cases -parallel 16
+	$(TEST) ./test/cases -cases -parallel 24 $(CASE_FLAGS)
 
 # Each build runs the quick suite, in about 100 core-minutes if it passes.
 test-missed-bugs:
@@ -50,10 +60,12 @@ test-delays:
 # The packages that start goroutines. The end-to-end tests run programs without the detector, so the demo and a check run with it.
 CONCURRENT_PACKAGES = $(sort $(dir $(shell grep -rlE '^\s*go |\.Go\b' --include='*.go' --exclude='*_test.go' ./internal ./sdk ./stripefs ./checkpoint)))
 
+build-race:
+	$(GO) build -race -ldflags=-w -o bin/race/ ./cmd/...
+
 race: export GORACE = log_path=$(CURDIR)/bin/race/report
-race:
-	rm -rf bin/race
-	$(GO) build -race -o bin/race/ ./cmd/...
+race: build-race
+	rm -f bin/race/report.*
 	examples/demo.sh bin/race
 	bin/race/crashcut check --quiet examples/restart_fixed.star examples/checkpoint.star
 	GORACE= $(TEST) -race -short $(CONCURRENT_PACKAGES) ./internal/cluster/... ./cmd/stripefs

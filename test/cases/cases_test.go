@@ -23,16 +23,21 @@ const (
 	outputTimeout = 10 * time.Second
 	// The ranges lie below the kernel's ephemeral ports. There are more of them than cases that run at once.
 	firstPort, portsPerCase, portRangeCount = 12000, 32, 128
+	exclusivePort                           = firstPort + portRangeCount*portsPerCase
 )
 
 var (
 	shouldRunCases   = flag.Bool("cases", false, "run the cases, which take minutes")
+	selectedCases    = flag.String("only", "", "run only the cases that are \"exclusive\" or \"parallel\"; the two kinds use different ports")
 	directivePattern = regexp.MustCompile(`(?m)^# (requires|exclusive|known-bug)(?:: (.*))?$`)
 )
 
 func TestCases(t *testing.T) {
 	if !*shouldRunCases {
 		t.Skip("the cases run only with -cases")
+	}
+	if !slices.Contains([]string{"", "exclusive", "parallel"}, *selectedCases) {
+		t.Fatalf("-only is %q, expected exclusive or parallel", *selectedCases)
 	}
 	programDirectory := testutil.BuildPrograms("-trimpath", "-buildvcs=false", "../../cmd/...")
 	t.Cleanup(func() { os.RemoveAll(programDirectory) })
@@ -48,6 +53,12 @@ func TestCases(t *testing.T) {
 	for _, path := range testutil.RequireValue(filepath.Glob("testdata/*/*.txt"))(t) {
 		name := strings.TrimSuffix(strings.TrimPrefix(path, "testdata/"), ".txt")
 		t.Run(name, func(t *testing.T) { runVerdictCase(t, path, filepath.Join(programDirectory, "crashcut")) })
+	}
+}
+
+func skipUnlessSelected(t *testing.T, kind string) {
+	if *selectedCases != "" && *selectedCases != kind {
+		t.Skipf("the case is %s, and -only is %s", kind, *selectedCases)
 	}
 }
 
@@ -68,11 +79,15 @@ func runCase(t *testing.T, scriptPath string, environment []string, freePortRang
 			t.Skip("the case needs user ID 0")
 		}
 	}
-	if _, isExclusive := directives["exclusive"]; !isExclusive {
+	port := exclusivePort
+	if _, isExclusive := directives["exclusive"]; isExclusive {
+		skipUnlessSelected(t, "exclusive")
+	} else {
+		skipUnlessSelected(t, "parallel")
 		t.Parallel()
+		port = <-freePortRanges
+		defer func() { freePortRanges <- port }()
 	}
-	port := <-freePortRanges
-	defer func() { freePortRanges <- port }()
 	violation := runScript(t, scriptPath, append(slices.Clip(environment), fmt.Sprint("FIRST_PORT=", port)))
 	options, isKnownBug := directives["known-bug"]
 	if isKnownBug && (violation != nil || !slices.Contains(options, "timing")) {

@@ -16,7 +16,7 @@
 // the bug shows, and any other status if its set-up fails. These comment lines in run.sh configure it:
 //
 //	# requires: cc root        the case is skipped without these programs or absolute paths; "root" stands for user ID 0
-//	# exclusive                no other case runs beside it
+//	# exclusive                no other case shares its cores
 //	# known-bug                status 1 is expected, and status 0 fails the test, so that the fix removes the line
 //	# known-bug: timing        the bug does not show in every run, so both statuses are accepted
 package cases

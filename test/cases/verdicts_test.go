@@ -32,6 +32,7 @@ type verdictCase struct {
 }
 
 func runVerdictCase(t *testing.T, path, programPath string) {
+	skipUnlessSelected(t, "parallel")
 	t.Parallel()
 	c := &verdictCase{programPath: programPath, directory: t.TempDir()}
 	datadriven.RunTest(t, path, c.runDirective)
