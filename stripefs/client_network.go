@@ -12,6 +12,7 @@ import (
 // clientNetwork puts the requests of one Client into envelopes. With servers from StartServer it only forwards them.
 type clientNetwork struct {
 	*connection
+	// isPieceNetwork is whether Exchange takes wire.Request.Pieces.
 	isPieceNetwork bool
 	// isPeer is whether the client is a server, whose chunk accesses belong to no file.
 	isPeer bool
@@ -33,9 +34,6 @@ func newClientNetwork(network wire.Network) *clientNetwork {
 	_, isPieceNetwork := network.(wire.PieceNetwork)
 	return &clientNetwork{connection: &connection{Network: NewMemberNetwork(network)}, isPieceNetwork: isPieceNetwork}
 }
-
-// acceptsPieces reports whether Exchange takes wire.Request.Pieces.
-func (n *clientNetwork) acceptsPieces() bool { return n.isPieceNetwork && n.isPlain }
 
 func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 	if n.isPlain || len(requests) == 0 {
@@ -62,7 +60,7 @@ func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 		if reply.Status == supersededStatus {
 			return nil, &describedErrno{"another job has taken over " + n.fence.Name, syscall.ECANCELED}
 		}
-		n.noteReply(decodeMessage[request](requests[index].Message), &reply)
+		n.noteReply(decodeRequest(requests[index]), &reply)
 		responses[index] = reply.message
 		if err := n.sendWriteConflicts(&envelopes[index], &reply); err != nil {
 			return nil, err
@@ -72,8 +70,8 @@ func (n *clientNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 }
 
 func (n *clientNetwork) newEnvelope(current wire.Request) requestEnvelope {
-	in := decodeMessage[request](current.Message)
-	envelope := requestEnvelope{server: current.Server, message: current.Message}
+	in := decodeRequest(current)
+	envelope := requestEnvelope{server: current.Server, message: current.Message, original: current}
 	if in.Operation == opBeginTruncate && n.attempt.KeepsSize {
 		in.Length = keepSizeLength
 		envelope.message = encodeValue(in)

@@ -1,6 +1,7 @@
 package stripefs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"syscall"
@@ -110,6 +111,9 @@ func (c *connection) encodeRequests(envelopes []requestEnvelope) []wire.Request 
 		}
 		envelope.StartTokens = c.startTokens
 		requests[index] = wire.Request{Server: envelope.server, Message: encodeEnvelope(&envelope, envelope.message)}
+		if bytes.Equal(envelope.message, envelope.original.Message) {
+			requests[index].Pieces = envelope.original.Pieces
+		}
 	}
 	return requests
 }

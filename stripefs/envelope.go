@@ -90,6 +90,8 @@ type requestEnvelope struct {
 
 	server  int
 	message []byte
+	// original is the client's request. Its Pieces continue message unless that has been replaced.
+	original wire.Request
 	// checkedKeys are the keys of the server's last hasConflict for this request.
 	checkedKeys []string
 }
@@ -195,4 +197,12 @@ func decodeMessage[T request | response](message []byte) *T {
 		return value
 	}
 	return new(T)
+}
+
+// decodeRequest is decodeMessage for a request that may have Pieces.
+func decodeRequest(encoded wire.Request) *request {
+	if in := new(request); wire.DecodeRequest(encoded, in) == nil {
+		return in
+	}
+	return new(request)
 }

@@ -215,7 +215,11 @@ func (n *memberNetwork) Exchange(requests []wire.Request) ([][]byte, error) {
 		}
 	}
 	for index, request := range requests {
-		requests[index].Message = appendAddressee(request.Message, n.clusterID, request.Server)
+		if len(request.Pieces) == 0 {
+			requests[index].Message = appendAddressee(request.Message, n.clusterID, request.Server)
+		} else {
+			requests[index].Pieces = append(slices.Clip(request.Pieces), appendAddressee(nil, n.clusterID, request.Server))
+		}
 	}
 	responses, err := n.Network.Exchange(requests)
 	if index := slices.IndexFunc(responses, isRefusal); err == nil && index >= 0 {

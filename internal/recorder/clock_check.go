@@ -150,13 +150,14 @@ func rejectRealClock(handler wire.Handler) error {
 type clockCheck struct {
 	// clockNames is keyed by the address of the func value of each of realClockFunctions.
 	clockNames map[uintptr]string
+	names      map[uintptr]string
 	modulePath string
 	isVisited  map[uintptr]bool
 	queue      []machineFunction
 }
 
 func newClockCheck() *clockCheck {
-	c := &clockCheck{clockNames: map[uintptr]string{}, modulePath: "main", isVisited: map[uintptr]bool{}}
+	c := &clockCheck{clockNames: map[uintptr]string{}, names: map[uintptr]string{}, modulePath: "main", isVisited: map[uintptr]bool{}}
 	for _, function := range realClockFunctions {
 		variable := reflect.New(reflect.TypeOf(function))
 		variable.Elem().Set(reflect.ValueOf(function))
@@ -168,15 +169,28 @@ func newClockCheck() *clockCheck {
 	return c
 }
 
+// sdkRoot is the prefix of the import paths of this module.
+var sdkRoot = strings.TrimSuffix(reflect.TypeFor[clockCheck]().PkgPath(), "internal/recorder")
+
 func (c *clockCheck) isServerPackage(path string) bool {
-	sdkRoot := strings.TrimSuffix(reflect.TypeFor[clockCheck]().PkgPath(), "internal/recorder")
-	isInSDK := strings.HasPrefix(path, sdkRoot+"sdk/") || strings.HasPrefix(path, sdkRoot+"internal/")
+	rest, isInModule := strings.CutPrefix(path, sdkRoot)
+	isInSDK := isInModule && (strings.HasPrefix(rest, "sdk/") || strings.HasPrefix(rest, "internal/"))
 	return !isInSDK && (path == "main" || strings.HasPrefix(path+"/", c.modulePath+"/"))
+}
+
+// getName is getFunctionName with a cache.
+func (c *clockCheck) getName(address uintptr) string {
+	name, isCached := c.names[address]
+	if !isCached {
+		name = getFunctionName(address)
+		c.names[address] = name
+	}
+	return name
 }
 
 // visitFunction queues the function at entry, if it is new and belongs to a server's package.
 func (c *clockCheck) visitFunction(entry uintptr) {
-	if !c.isVisited[entry] && c.isServerPackage(getPackagePath(getFunctionName(entry))) {
+	if !c.isVisited[entry] && c.isServerPackage(getPackagePath(c.getName(entry))) {
 		c.queue = append(c.queue, findFunction(entry))
 	}
 	c.isVisited[entry] = true
@@ -186,10 +200,10 @@ func (c *clockCheck) checkFunctions(root uintptr) error {
 	for c.visitFunction(root); len(c.queue) > 0; c.queue = c.queue[1:] {
 		function := c.queue[0]
 		// The linker keeps the functions of a package adjacent, except for generic ones, which calls reach.
-		path := getPackagePath(getFunctionName(function.entry))
+		path := getPackagePath(c.getName(function.entry))
 		for _, address := range []uintptr{function.entry - 1, function.entry + uintptr(len(function.code))} {
 			if adjacent := runtime.FuncForPC(address); adjacent != nil && !c.isVisited[adjacent.Entry()] {
-				if entry := adjacent.Entry(); getPackagePath(getFunctionName(entry)) == path {
+				if entry := adjacent.Entry(); getPackagePath(c.getName(entry)) == path {
 					c.visitFunction(entry)
 				}
 			}
@@ -198,7 +212,7 @@ func (c *clockCheck) checkFunctions(root uintptr) error {
 			if c.isVisited[target] {
 				continue
 			}
-			name := cmp.Or(c.clockNames[target], getFunctionName(target))
+			name := cmp.Or(c.clockNames[target], c.getName(target))
 			switch targetPath := getPackagePath(name); {
 			case targetPath == "time":
 				if err := c.checkReference(address, name); err != nil && function.hasReferenceAt(address) {

@@ -1,11 +1,11 @@
 package recorder
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 
+	"lakemoor.example/crashcut/sdk/payload"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/sdk/wire"
 )
@@ -63,7 +63,7 @@ func (r *recorder) sendRequests(sender int32, from origin, requests []wire.Reque
 // deliverRequests schedules the arrival of e.requests[start:end].
 func (r *recorder) deliverRequests(e *exchange, start, end int) {
 	for index := start; index < end; index++ {
-		r.clock.scheduleDelivery(len(e.requests[index].Message)+sumLengths(e.requests[index].Pieces), func() error {
+		r.clock.scheduleDelivery(e.requests[index].GetLength(), func() error {
 			err := r.handleRequest(e, index)
 			if request := e.getOrigin(index).request; request != nil {
 				return r.ranks[request.rank].locateError(err)
@@ -174,11 +174,31 @@ func (r *recorder) runStep(server int, input stepInput) error {
 	return r.checkLimits()
 }
 
+// joinPieces returns request as the server of e receives it.
+func (e Endpoint) joinPieces(request wire.Request) wire.Request {
+	if e.inProcess == nil {
+		return request.JoinPieces(nil)
+	}
+	return request.JoinPieces(e.inProcess.messages)
+}
+
+// shareMessageArena makes the servers in this process receive their long requests in one arena. A server may retain a
+// request, so none may run after release.
+func shareMessageArena(endpoints []Endpoint) (release func()) {
+	messages := new(payload.Arena)
+	for _, endpoint := range endpoints {
+		if endpoint.inProcess != nil {
+			endpoint.inProcess.messages = messages
+		}
+	}
+	return messages.Release
+}
+
 // runStep encodes input in *buffer, which it may grow.
 func (e Endpoint) runStep(input stepInput, buffer *[]byte) (output stepOutput, err error) {
 	if e.inProcess != nil {
 		if len(input.pieces) > 0 {
-			input.Messages[0] = bytes.Join(append(input.Messages, input.pieces...), nil)
+			input.Messages[0] = e.joinPieces(wire.Request{Message: input.Messages[0], Pieces: input.pieces}).Message
 		}
 		return e.inProcess.runStep(input)
 	}

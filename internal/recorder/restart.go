@@ -24,6 +24,7 @@ func RecordRestart[F ClusterStarter](
 	if err != nil {
 		return nil, err
 	}
+	defer shareMessageArena(endpoints)()
 	// The background work that the start has begun precedes some requests of job, and follows others.
 	recorded, _, err := recordUnverified(ctx, endpoints, job, plan{timers: randomTimers, directoryServers: job.RestartPlacement.servers}, nil)
 	return recorded, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/payload"
 	"lakemoor.example/crashcut/sdk/wire"
 )
 
@@ -74,6 +75,8 @@ type tracedServer struct {
 	handler wire.Handler
 	monitor *orderMonitor
 	disk    *tracedDisk
+	// messages is nil, or the arena of shareMessageArena.
+	messages *payload.Arena
 	// idleTask, unless nil, has ended. The next task reuses its coroutine, whose stack has already grown.
 	idleTask *serverTask
 	// current is the running task. That of the start has the ID 0.

@@ -90,19 +90,12 @@ func (c *stepCoder) codeInput(input *stepInput) {
 // encodePieces encodes a list of one request, which consists of prefix and pieces.
 func (c *stepCoder) encodePieces(prefix []byte, pieces [][]byte) {
 	c.codeLength(1)
-	length := c.codeLength(len(prefix) + sumLengths(pieces))
+	length := c.codeLength(wire.Request{Message: prefix, Pieces: pieces}.GetLength())
 	c.data = append(slices.Grow(c.data, length), prefix...)
 	for _, piece := range pieces {
 		c.data = append(c.data, piece...)
 	}
 	c.request = c.data[len(c.data)-length:]
-}
-
-func sumLengths(pieces [][]byte) (length int) {
-	for _, piece := range pieces {
-		length += len(piece)
-	}
-	return length
 }
 
 // codeOutput must follow codeInput for the same step.

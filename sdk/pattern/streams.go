@@ -124,16 +124,21 @@ func CloneBytes(data []byte) []byte {
 
 // HashBytes returns a hash that depends only on the bytes of data. It hashes a slice of the stream by its position, and so
 // takes constant time for a slice of a result of GetStream.
-func HashBytes(data []byte) uint64 {
+func HashBytes(data []byte) xxh3.Uint128 {
 	if len(data) < minimumSharedLength {
-		return xxh3.Hash(data)
+		return xxh3.Hash128(data)
 	}
 	start, isFound := locateStart(data)
 	if !isFound || findShared(data, start) == nil && extendPrefixRun(data, start).Length < len(data) {
-		return xxh3.Hash(data)
+		return xxh3.Hash128(data)
 	}
 	var position [2 * WordSize]byte
 	binary.LittleEndian.PutUint64(position[:], start.Counter)
 	binary.LittleEndian.PutUint64(position[WordSize:], uint64(len(data)*WordSize+start.Skip))
-	return xxh3.HashSeed(position[:], 1)
+	return xxh3.Hash128Seed(position[:], 1)
+}
+
+// HashString is HashBytes for a string.
+func HashString(text string) xxh3.Uint128 {
+	return HashBytes(unsafe.Slice(unsafe.StringData(text), len(text)))
 }

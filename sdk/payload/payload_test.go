@@ -164,3 +164,22 @@ func TestReusedBufferHasZeros(t *testing.T) {
 		buffer.Release()
 	}
 }
+
+func TestAllocationsOfAnArenaAreDisjoint(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for _, arena := range []*payload.Arena{nil, new(payload.Arena), new(payload.Arena)} {
+		allocations := make([][]byte, 200) // They exceed the limit of an arena.
+		for index := range allocations {
+			allocations[index] = arena.Allocate(random.IntN(1 << (13 + index%10)))
+			payload.FromPattern(uint64(index), cap(allocations[index])).CopyTo(allocations[index][:cap(allocations[index])])
+		}
+		for index, data := range allocations {
+			if !payload.FromPattern(uint64(index), len(data)).EqualsBytes(data) {
+				t.Fatalf("another allocation has overwritten number %d", index)
+			}
+		}
+		if arena != nil {
+			arena.Release()
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/sdk/payload"
 )
 
 // MaximumMessageSize limits one message, in bytes.
@@ -31,6 +32,27 @@ type Request struct {
 	Message []byte
 	// Pieces continue Message. Only a PieceNetwork accepts them.
 	Pieces [][]byte
+}
+
+// GetLength returns the length of the whole message.
+func (r Request) GetLength() int {
+	length := len(r.Message)
+	for _, piece := range r.Pieces {
+		length += len(piece)
+	}
+	return length
+}
+
+// JoinPieces returns r without Pieces. A message that had any is a copy in messages, which may be nil.
+func (r Request) JoinPieces(messages *payload.Arena) Request {
+	if len(r.Pieces) == 0 {
+		return r
+	}
+	message := append(messages.Allocate(r.GetLength())[:0], r.Message...)
+	for _, piece := range r.Pieces {
+		message = append(message, piece...)
+	}
+	return Request{Server: r.Server, Message: message}
 }
 
 // PieceNetwork is a Network that copies Request.Pieces only when it delivers them, so that waiting requests take no memory.
@@ -61,6 +83,11 @@ func Decode(message []byte, value any) error { return codec.UnmarshalMessage(mes
 
 // DecodeInPlace is Decode, but the byte slices of value may alias message.
 func DecodeInPlace(message []byte, value any) error { return codec.UnmarshalInPlace(message, value) }
+
+// DecodeRequest is DecodeInPlace for the Message and the Pieces of request.
+func DecodeRequest(request Request, value any) error {
+	return codec.UnmarshalPieces(request.Message, request.Pieces, value)
+}
 
 func checkMessageSize(size int64) error {
 	if size > MaximumMessageSize {

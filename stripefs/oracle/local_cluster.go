@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/payload"
 	"lakemoor.example/crashcut/sdk/record"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
@@ -62,6 +63,30 @@ func (h *history) newLocalRank(disks stripefs.Disks) *localRank {
 		return h.startServer(server, disks.GetDisk(server), rank)
 	}
 	return rank
+}
+
+// temporaryRank is a localRank whose servers end together, and so receive their long requests in one arena.
+type temporaryRank struct {
+	*localRank
+	messages payload.Arena
+}
+
+// useTemporarySession passes use a session on disks, which is invalid afterwards.
+func (h *history) useTemporarySession(disks stripefs.Disks, use func(*stripefs.Session) error) error {
+	rank := &temporaryRank{localRank: h.newLocalRank(disks)}
+	defer rank.messages.Release()
+	return use(stripefs.NewSession(rank))
+}
+
+// AcceptPieces implements wire.PieceNetwork.
+func (*temporaryRank) AcceptPieces() {}
+
+func (r *temporaryRank) Exchange(requests []wire.Request) ([][]byte, error) {
+	joined := make([]wire.Request, len(requests))
+	for index, request := range requests {
+		joined[index] = request.JoinPieces(&r.messages)
+	}
+	return r.localRank.Exchange(joined)
 }
 
 func (*localRank) AllGather(_ string, value []byte) ([][]byte, error) { return [][]byte{value}, nil }

@@ -24,8 +24,9 @@ import (
 func (h *history) describeRestart(loaded *workload.Script) check.Restart {
 	function, argumentLists := loaded.GetFunction(workload.RestartName), loaded.ListRestartArguments()
 	interpret := func(view fsview.View, observeResult func(starlark.Value)) error {
-		rank := h.newLocalRank(view.Context)
-		return describeRestartError(workload.RunRestart(function, argumentLists, stripefs.NewSession(rank), &view, nil, observeResult))
+		return h.useTemporarySession(view.Context, func(session *stripefs.Session) error {
+			return describeRestartError(workload.RunRestart(function, argumentLists, session, &view, nil, observeResult))
+		})
 	}
 	// A restart that names a changing method is not started, because each of its branches could end at that call. That gives no pass.
 	namesChangingMethod := loaded.MayUseName(workload.RestartName, workload.ChangingMethodNames...)
@@ -156,8 +157,9 @@ func (h *history) buildRestartCheckScenario(loaded *workload.Script, application
 			}
 		}
 		restart.Interpret = func(view fsview.View, _ func(starlark.Value)) error {
-			session := stripefs.NewSession(h.newLocalRank(view.Context))
-			return describeRestartError(workload.RunObservedRestart(restart.Function, restart.ArgumentLists, session, &view, observeRefusal))
+			return h.useTemporarySession(view.Context, func(session *stripefs.Session) error {
+				return describeRestartError(workload.RunObservedRestart(restart.Function, restart.ArgumentLists, session, &view, observeRefusal))
+			})
 		}
 		oracle := append([]task.Phase{h.buildStartPhase()}, application.GetPhasesWithRestart(restart)...)
 		failures, _ := task.RunProgram(task.Program{Oracle: oracle}, recovered.Disks, recovered.HasExecuted)

@@ -13,6 +13,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 
+	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/record"
 )
 
@@ -111,7 +112,7 @@ func (e *stateEncoder) appendText(text string) {
 	address := textAddress{unsafe.StringData(text), len(text)}
 	hash, isKnown := e.textHashes[address]
 	if !isKnown {
-		if hash = xxh3.HashString128(text); len(text) >= longTextLength {
+		if hash = pattern.HashString(text); len(text) >= longTextLength {
 			e.textHashes[address] = hash
 		}
 	}

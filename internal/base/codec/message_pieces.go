@@ -19,3 +19,8 @@ func MarshalPieces(value any) (prefix []byte, pieces [][]byte, err error) {
 	}
 	return pieces[0], append(pieces[1:], suffix), nil
 }
+
+// UnmarshalPieces is UnmarshalInPlace for the results of MarshalPieces.
+func UnmarshalPieces(prefix []byte, pieces [][]byte, value any) error {
+	return unmarshalMessage(prefix, value, &decoding{isInPlace: true, pieces: pieces})
+}

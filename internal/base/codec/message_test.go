@@ -93,5 +93,12 @@ func TestPiecesAndAliasesGiveTheSameMessage(t *testing.T) {
 		if err := UnmarshalInPlace(data, decoded); err != nil || !reflect.DeepEqual(decoded, message) {
 			t.Fatalf("UnmarshalInPlace returns another message, and the error %v", err)
 		}
+		decoded = new(plainMessage)
+		if err := UnmarshalPieces(prefix, pieces, decoded); err != nil || !reflect.DeepEqual(decoded, message) {
+			t.Fatalf("UnmarshalPieces returns another message, and the error %v", err)
+		}
+		if len(fields.Units) > 0 && &decoded.Fields.Units[0][0] != &long[0] {
+			t.Fatal("UnmarshalPieces has copied a piece")
+		}
 	}
 }

@@ -75,5 +75,5 @@ func appendFields(encoded []byte, texts []string, data []byte, numbers ...int64)
 	for _, number := range numbers {
 		encoded = binary.AppendVarint(encoded, number)
 	}
-	return binary.LittleEndian.AppendUint64(encoded, pattern.HashBytes(data))
+	return binary.LittleEndian.AppendUint64(encoded, pattern.HashBytes(data).Lo)
 }
