@@ -66,6 +66,7 @@ func searchFaults(ctx context.Context, job Job, payloads payloadPool, search fau
 		if err != nil {
 			return nil, err
 		}
+		defer shareMessageArena(endpoints)()
 		r := newRecorder(endpoints, job, plan{}, payloads)
 		r.fault = &faultInjector{Fault: fault, getDamage: job.GetDamage, exchangeLimit: exchangeLimit, idleRequestLimit: idleRequestLimit}
 		r.fault.eventCountsAtError, r.fault.baselineSites = map[int32]int{}, baselineSites

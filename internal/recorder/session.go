@@ -114,6 +114,7 @@ func (s *Session) recordPlan(ctx context.Context, selected plan, limits RequestL
 	if err != nil {
 		return recording{}, err
 	}
+	defer shareMessageArena(endpoints)()
 	recorded, recordedProfile, err := recordWithPool(ctx, endpoints, s.job, selected, s.getPayloads())
 	_, isRankError := errors.AsType[rankError](err)
 	switch {
