@@ -2,21 +2,22 @@ package stripefs
 
 import "lakemoor.example/crashcut/sdk/payload"
 
-// inspection holds the memory that one InspectAll has given to ReadAll.
-type inspection struct{ buffers []*payload.Buffer }
-
-// InspectAll passes the result of a successful ReadAll to inspect, which must not retain it. Its memory is reused.
-func (c *Client) InspectAll(file Entry, offset, length int64, inspect func(data []byte)) error {
-	current := new(inspection)
+// ReuseResults lets later reads reuse the memory of the results that ReadAll returns from now until release.
+// Those results are then invalid. It suits a caller that only compares or hashes them.
+func (c *Client) ReuseResults() (release func()) {
+	outer, results := c.results, new(payload.Arena)
 	if !MayCacheResults() { // A cache could retain the memory.
-		c.inspection = current
+		c.results = results
 	}
-	defer func() {
-		c.inspection = nil
-		for _, buffer := range current.buffers {
-			buffer.Release()
-		}
-	}()
+	return func() {
+		c.results = outer
+		results.Release()
+	}
+}
+
+// InspectAll passes the result of a successful ReadAll to inspect, which must not retain it.
+func (c *Client) InspectAll(file Entry, offset, length int64, inspect func(data []byte)) error {
+	defer c.ReuseResults()()
 	data, err := c.ReadAll(file, offset, length)
 	if err == nil {
 		inspect(data)
@@ -26,10 +27,10 @@ func (c *Client) InspectAll(file Entry, offset, length int64, inspect func(data 
 
 // allocateResult returns length zero bytes for the result of ReadAll.
 func (c *Client) allocateResult(length int64) []byte {
-	if c.inspection == nil {
+	if c.results == nil {
 		return make([]byte, length)
 	}
-	buffer := payload.AcquireBuffer(int(length))
-	c.inspection.buffers = append(c.inspection.buffers, buffer)
-	return buffer.Bytes[:length:length]
+	result := c.results.Allocate(int(length))
+	clear(result)
+	return result
 }

@@ -123,10 +123,20 @@ func (s *Session) gatherWithJobBoots(name string, value []byte) ([][]byte, error
 	}
 	gathered, err := s.rank.AllGather(name, value)
 	values := slices.Clone(gathered) // The ranks of one process share gathered.
+	var lastHeader []byte
 	for rank, message := range gathered {
+		// Most ranks send the same header, which has an effect only once.
+		if inner, hasLastHeader := bytes.CutPrefix(message, lastHeader); hasLastHeader && lastHeader != nil {
+			values[rank] = inner
+			continue
+		}
+		if !bytes.HasPrefix(message, []byte(envelopePrefix)) {
+			continue
+		}
 		var header barrierHeader
 		if inner, isEnvelope := decodeEnvelope(message, &header); isEnvelope {
 			values[rank] = inner
+			lastHeader = message[:len(message)-len(inner)]
 			network.lowerJobBoots(header.JobBoots)
 			network.addStartTokens(header.StartTokens)
 		}

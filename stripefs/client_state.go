@@ -17,7 +17,7 @@ import (
 
 // modeledFields lists the fields that no result after a barrier depends on, or that File.AppendState encodes.
 var modeledFields = map[reflect.Type][]string{
-	reflect.TypeFor[Client]():  {"network", "local", "undeletedFiles", "single", "placement", "writtenEnd", "simulation", "inspection"},
+	reflect.TypeFor[Client]():  {"network", "local", "undeletedFiles", "single", "placement", "writtenEnd", "simulation", "results"},
 	reflect.TypeFor[Session](): {"sharedData", "requestState", "rank", "client", "nextSite", "entrySite", "amendCall", "handleCount", "writtenEnds"},
 	reflect.TypeFor[File]():    {"session", "path", "entry", "isClosed", "handle"},
 }

@@ -3,9 +3,9 @@ package payload
 import "lakemoor.example/crashcut/internal/base/heap"
 
 const (
-	// arenaBlockLength is the length of the buffers that an Arena divides.
+	// arenaBlockLength is the length of the buffers that an Arena divides, once it has that many bytes.
 	arenaBlockLength = 1 << 20
-	// arenaLimit bounds the bytes that an Arena keeps from the garbage collector.
+	// arenaLimit bounds the bytes that an Arena keeps from the garbage collector, unless its first allocation is longer.
 	arenaLimit = 64 << 20
 )
 
@@ -24,8 +24,8 @@ func (a *Arena) Allocate(length int) []byte {
 		return heap.AllocateUninitialized(length)
 	}
 	if length > len(a.free) {
-		bufferLength := max(length, arenaBlockLength)
-		if a.acquiredLength+bufferLength > arenaLimit {
+		bufferLength := max(length, min(a.acquiredLength, arenaBlockLength))
+		if a.acquiredLength > 0 && a.acquiredLength+bufferLength > arenaLimit {
 			return heap.AllocateUninitialized(length)
 		}
 		buffer := AcquireDirtyBuffer(bufferLength)

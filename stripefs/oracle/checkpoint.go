@@ -139,7 +139,9 @@ func (j judge) checkRestore(directory *checkpointDirectory, latest *checkpoint.S
 			return err
 		}
 	}
-	data, err := read.readData(j.newClient())
+	client := j.newClient()
+	defer client.ReuseResults()()
+	data, err := read.readData(client)
 	if err != nil {
 		return read.describeError(err)
 	}
@@ -254,7 +256,9 @@ func (j judge) checkListedStep(directory string, found *checkpoint.Step, step *s
 	if err := read.predictFailure(found, step); err != nil || read.isIntact && !hasReader {
 		return err
 	}
-	data, err := read.readData(j.newClient())
+	client := j.newClient()
+	defer client.ReuseResults()()
+	data, err := read.readData(client)
 	if err != nil {
 		return read.describeError(err)
 	}

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"fmt"
 
 	"lakemoor.example/crashcut/checkpoint"
@@ -25,15 +26,22 @@ func (r *checkpointRestart) isInterrupted(latest *checkpoint.Step) bool {
 	return !r.followsAbandonedStep && (latest == nil || latest.Number < r.getLastStep().number)
 }
 
-// classifyInterruptedData compares the first and the last page of the extent of rank with the last step's data. Encoded data
-// counts as intact unless its file is empty.
-func (r *checkpointRestart) classifyInterruptedData(rank int) interruptedData {
-	last, client := r.getLastStep(), stripefs.NewLocalClient(r.Restart)
-	step := checkpoint.Step{Number: last.number, Layout: last.getLayout()}
-	for _, saved := range last.ranks {
-		step.Sizes = append(step.Sizes, int64(len(saved.call.Data)))
+// describeLastStep returns the manifest that the last step has, or would have had.
+func (r *checkpointRestart) describeLastStep() *checkpoint.Step {
+	last := r.getLastStep()
+	step := &checkpoint.Step{Number: last.number, Layout: last.getLayout(), Sizes: make([]int64, len(last.ranks))}
+	for rank, saved := range last.ranks {
+		step.Sizes[rank] = int64(len(saved.call.Data))
 	}
-	extent, saved := step.GetExtent(r.directory.path, rank), last.ranks[rank]
+	return step
+}
+
+// classifyInterruptedData compares the first and the last page of the extent of rank in step, the result of describeLastStep,
+// with its data. Encoded data counts as intact unless its file is empty.
+func (r *checkpointRestart) classifyInterruptedData(step *checkpoint.Step, rank int) interruptedData {
+	client := stripefs.NewLocalClient(r.Restart)
+	defer client.ReuseResults()()
+	extent, saved := step.GetExtent(r.directory.path, rank), r.getLastStep().ranks[rank]
 	entry, _ := client.LookupPath(extent.Path)
 	if entry.Kind != disk.File {
 		return incompleteData
@@ -56,9 +64,10 @@ func (r *checkpointRestart) describeInterruptedData() (features []string) {
 	if latest, _ := checkpoint.FindLatest(stripefs.NewLocalClient(r.Restart), r.directory.path); !r.isInterrupted(latest) {
 		return nil
 	}
-	for rank := range r.getLastStep().ranks {
-		if data := r.classifyInterruptedData(rank); data != incompleteData {
-			features = append(features, fmt.Sprint(r.getLastStep().getLayout(), data))
+	step := r.describeLastStep()
+	for rank := range step.Sizes {
+		if data := r.classifyInterruptedData(step, rank); data != incompleteData {
+			features = append(features, fmt.Sprint(step.Layout, data))
 		}
 	}
 	return features
@@ -72,15 +81,15 @@ func (r *checkpointRestart) saveSameSize(session *stripefs.Session) error {
 	}
 	last, rank := r.getLastStep(), session.GetRank()
 	data := last.ranks[rank].call.Data
-	if r.classifyInterruptedData(rank) == intactData {
-		data = bytes.Clone(data)
-		for index := range data {
-			data[index] ^= 0x55
-		}
+	if r.classifyInterruptedData(r.describeLastStep(), rank) == intactData {
+		changed := bytes.Repeat([]byte{0x55}, len(data))
+		subtle.XORBytes(changed, changed, data)
+		data = changed
 	}
-	if err := r.saveData(session, last.number, max(last.keep, 1), data); err != nil {
+	if err := r.saveData(session, last.number, max(last.keep, 1), session.ShareString(viewString(data))); err != nil {
 		return err
 	}
+	defer session.GetClient().ReuseResults()()
 	step, restored, err := checkpoint.Restore(session.GetClient(), r.directory.path, rank)
 	switch {
 	case err != nil:

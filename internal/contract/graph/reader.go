@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
 	"lakemoor.example/crashcut/sdk/trace"
 )
@@ -169,6 +170,7 @@ func (r fileReader) ReadRange(context task.Context, offset, length int64) (strin
 		end = offset + length
 	}
 	var data strings.Builder
+	data.Grow(int(min(max(0, end-offset), fsview.MaximumReadLength)))
 	for sectorSize, piece := r.history.sectorSize, ""; err == nil && offset < end; offset += int64(len(piece)) {
 		piece, err = r.ReadPiece(context, offset, min(end-offset, sectorSize-offset%sectorSize))
 		data.WriteString(piece)
