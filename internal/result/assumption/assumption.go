@@ -54,14 +54,16 @@ type Operation struct {
 	Offset, Ordinal string
 	// Length, Function, ClientCall and Server describe a disk call of the file system.
 	Length, Function, ClientCall, Server string
-	Phase                                string
+	// InitialPath is the path that a file of a traced program had before the run, if that differs from Path.
+	InitialPath string
+	Phase       string
 }
 
 // qualifierKeywords precede the patterns after Call and Path, in the order of listPatterns.
-var qualifierKeywords = []string{"at", "nth", "of", "in", "for", "on"}
+var qualifierKeywords = []string{"at", "nth", "of", "in", "for", "on", "initially"}
 
 func (o *Operation) listPatterns() []*string {
-	return []*string{&o.Call, &o.Path, &o.Offset, &o.Ordinal, &o.Length, &o.Function, &o.ClientCall, &o.Server}
+	return []*string{&o.Call, &o.Path, &o.Offset, &o.Ordinal, &o.Length, &o.Function, &o.ClientCall, &o.Server, &o.InitialPath}
 }
 
 // Assumption is a set of edges.

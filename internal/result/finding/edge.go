@@ -216,6 +216,10 @@ func (x *OperationIndex) describeOperation(o *Operation) assumption.Operation {
 		if description.Path = x.publishedPaths[s.Event]; s.call == nil && len(x.graph.Trace.Servers) > 1 { // Each server has its own paths.
 			description.Server = assumption.EscapeLiteral(s.Server)
 		}
+		// Several initial files can pass through one name. A qualifier only narrows a rule, so it needs no guess.
+		if initialPath := GetStablePath(x.names.getInitialPath(s)); initialPath != description.Path {
+			description.InitialPath = initialPath
+		}
 	}
 	return description
 }

@@ -31,11 +31,27 @@ func (u *nameUse) existsAtEnd(name string) bool { return u.changes[len(u.changes
 
 // findNextChange returns the first change after event, or the zero value.
 func (u *nameUse) findNextChange(event int32) nameChange {
-	index, _ := slices.BinarySearchFunc(u.changes, event+1, func(change nameChange, event int32) int { return cmp.Compare(change.event, event) })
+	index := u.countChanges(event)
 	if index == len(u.changes) {
 		return nameChange{}
 	}
 	return u.changes[index]
+}
+
+// findArrival returns the last change up to event that gives a file the name of u.
+func (u *nameUse) findArrival(name string, event int32) (arrival nameChange, exists bool) {
+	for _, change := range slices.Backward(u.changes[:u.countChanges(event)]) {
+		if change.target == name {
+			return change, true
+		}
+	}
+	return nameChange{}, false
+}
+
+// countChanges returns the number of changes up to event.
+func (u *nameUse) countChanges(event int32) int {
+	count, _ := slices.BinarySearchFunc(u.changes, event+1, func(change nameChange, event int32) int { return cmp.Compare(change.event, event) })
+	return count
 }
 
 // scopedName is a path in the namespace of a server's process, or of the client calls if process is trace.None.
@@ -128,19 +144,42 @@ func (h *nameHistory) addChange(process int32, change nameChange) {
 	}
 }
 
+// locateFile returns a name of the file of s, the process of its namespace, and an event just after which the file has that name.
+func (h *nameHistory) locateFile(s side) (name string, process, event int32) {
+	name = cmp.Or(s.getNewPath(), s.Path)
+	if s.call == nil {
+		return name, s.event.Process, s.Event
+	}
+	if opening, isOpened := h.openEvents[openedFile{s.call.FileID, name}]; isOpened && s.getNewPath() == "" {
+		return name, trace.None, min(s.call.Begin, opening)
+	}
+	return name, trace.None, s.call.Begin
+}
+
+// getInitialPath returns the path that the file of s had before the run, or "" if the run has created it.
+func (h *nameHistory) getInitialPath(s side) string {
+	name, process, event := h.locateFile(s)
+	for use := h.uses[scopedName{process, name}]; use != nil; use = h.uses[scopedName{process, name}] {
+		arrival, exists := use.findArrival(name, event)
+		switch {
+		case !exists || arrival.source == "" && arrival.event != trace.None:
+			return ""
+		case arrival.event == trace.None:
+			return name
+		}
+		name = arrival.source
+		event = arrival.event - 1
+	}
+	return ""
+}
+
 // getFinalPath returns the name under which the program keeps the file of s: the first of its names that is not temporary.
 // A temporary name may be random, or serve several files. So may a later name, such as that of a backup.
 func (h *nameHistory) getFinalPath(s side) string {
 	if s.event == nil {
 		return ""
 	}
-	name, process, event := cmp.Or(s.getNewPath(), s.Path), s.event.Process, s.Event
-	if s.call != nil {
-		process, event = trace.None, s.call.Begin
-		if opening, isOpened := h.openEvents[openedFile{s.call.FileID, name}]; isOpened && s.getNewPath() == "" {
-			event = min(event, opening)
-		}
-	}
+	name, process, event := h.locateFile(s)
 	for visited := []string{name}; h.uses[scopedName{process, name}] != nil; visited = append(visited, name) {
 		next := h.uses[scopedName{process, name}].findNextChange(event)
 		if next.source != name || next.target == "" || slices.Contains(visited, next.target) || !h.leavesTemporaryName(process, next, len(visited) == 1) {

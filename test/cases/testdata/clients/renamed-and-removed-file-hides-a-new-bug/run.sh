@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bug: a new bug in another file is `known` if the program renames each file to one work name, processes it and removes it
-# known-bug
 # requires: gzip
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT
