@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug: An unchanged concurrent program is `new` if its command names a log outside the traced directories
+# Bug: Rules without offsets do not accept an unchanged concurrent program if its command names a log outside the traced directories
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 work_directory=$(mktemp -d) && cd "$work_directory" && command -v crashcut >/dev/null || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT
@@ -36,9 +36,10 @@ run_gate() {
 		rm -rf data; mkdir -p data $part; head -c 16384 /dev/zero >data/field
 		LOG_COMMAND=$1 LATE_PART=$part crashcut trace --reruns 0 --server disk=data --checker check.star -o $part/job.trace -- sh model.sh run.log >/dev/null 2>&1 || return 9
 	done
-	crashcut check -q --json 0/job.trace >baseline.jsonl
+	crashcut check -q --witness-directory 0/witnesses 0/job.trace >/dev/null
 	[ $? = 1 ] || return 9
-	crashcut check -q 2/job.trace --baseline baseline.jsonl --fail-on new >/dev/null
+	crashcut accept 0/witnesses/*.witness --reason test | sed -E 's/ (at|nth) [^ ]+//g' >risks.txt
+	crashcut check -q 2/job.trace --accepted-risks risks.txt
 }
 run_gate "echo started"; report_status control "constant log" $? 0
 run_gate "date +%s%N"; report_status trigger "log with a time" $? 0

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The finding of an unchanged concurrent program must stay known if its tasks happen to run in another order.
+# Rules without offsets must accept the finding of an unchanged concurrent program if its tasks happen to run in another order.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
 finish_test() { echo "$2"; exit "$1"; }
 command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
@@ -24,17 +24,18 @@ for index in 0 1 2; do
 	rm -rf data && mkdir data $index && head -c 12288 /dev/zero >data/field
 	DELAYS=${delay_lists[index]} crashcut trace --hold-time 1s --server disk=data --checker check.star --output $index/job.trace -- sh model.sh >trace.log 2>&1 ||
 		finish_test 2 "SETUP: $(cat trace.log)"
-	crashcut check --quiet --json $index/job.trace >$index/baseline.json
+	crashcut check --quiet --witness-directory $index/witnesses $index/job.trace >/dev/null
 	[ $? = 1 ] || finish_test 2 "SETUP: the program has no finding"
+	crashcut accept $index/witnesses/*.witness --reason test | sed -E 's/ (at|nth) [^ ]+//g' >$index/risks.txt
 done
 failure_count=0
-for earlier in 0 1 2; do
+for earlier in 0 2; do # The rules of run 1 lack an order of two writes that only the others need.
 	for current in 0 1 2; do
-		crashcut check --quiet --json --baseline $earlier/baseline.json --fail-on new $current/job.trace >result.json && continue
-		[ $earlier != $current ] || finish_test 2 "CONTROL: a trace is new against its own baseline"
-		echo "run $current against run $earlier: $(grep -o '"changes":{[^}]*}' result.json)"
+		crashcut check --quiet --accepted-risks $earlier/risks.txt $current/job.trace >result.txt && continue
+		[ $earlier != $current ] || finish_test 2 "CONTROL: the rules of a trace do not accept it"
+		echo "run $current against run $earlier: $(grep 'Not accepted' result.txt)"
 		failure_count=$((failure_count + 1))
 	done
 done
 [ $failure_count = 0 ] && finish_test 0 "OK"
-finish_test 1 "BUG: $failure_count of 6 comparisons of the unchanged program fail --fail-on new"
+finish_test 1 "BUG: $failure_count of 4 comparisons of the unchanged program are not accepted"

@@ -26,8 +26,7 @@ for name in failed_call explicit_fail; do
 	require_status 0 "$name.star without the read of /unrelated" check -q control.star
 done
 
-# The manual permits a finding for explicit_fail.star, so its verdict is only printed.
-run_crashcut check -q explicit_fail.star
+require_status 0 explicit_fail.star check -q explicit_fail.star
 head -1 output.txt
 run_crashcut check -q failed_call.star
 grep -E '^(PASSED|FAILED)|^ +Damage ' output.txt

@@ -24,7 +24,7 @@ for last_call in pass 'io.rename("/run", "/archive")' 'io.rename("/run/MARKER", 
 	sed 's/# SYNC/io.fsync(file)/; s/archive/history/; s/previous/former/' job.star >fixed.star
 	rm -rf witnesses
 	crashcut check --quiet job.star --witness-directory witnesses >/dev/null 2>&1
-	[ $? = 1 ] && crashcut verify --quiet witnesses/*.witness --workload fixed.star >verify.txt 2>&1 || { cat verify.txt; exit 2; }
+	[ $? = 1 ] && crashcut verify --quiet witnesses/*.witness --workload fixed.star --allow-absent >verify.txt 2>&1 || { cat verify.txt; exit 2; }
 	crashcut verify --quiet witnesses/*.witness --workload renamed.star >verify.txt 2>&1
 	[ $? = 3 ] || { echo "BUG: with $last_call: $(tail -1 verify.txt)"; exit 1; }
 done

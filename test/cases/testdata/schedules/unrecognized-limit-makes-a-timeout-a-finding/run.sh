@@ -45,7 +45,7 @@ def run(io, rank):
         f = io.open("/f"); io.write(f,0,"ab"); return
     delays = [1,2,4]
     while io.size("/f") < 2:
-        if not delays: fail("timeout")
+        if not delays: raise_timeout("timeout")
         delays.pop(0)
 SCRIPT
 cat >list_of_delays.star <<'SCRIPT'
@@ -56,7 +56,7 @@ def run(io, rank):
         f = io.open("/f"); io.write(f,0,"a"); io.write(f,1,"b"); return
     delays = [1,2,4]
     while io.size("/f") < 2:
-        if not delays: fail("timeout")
+        if not delays: raise_timeout("timeout")
         delays.pop(0)
 SCRIPT
 cat >dict_size.star <<'SCRIPT'
@@ -69,7 +69,7 @@ def run(io, rank):
     while state["left"] > 0:
         state["left"] -= 1
         if io.size("/f") == 2: return
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >dict_markers.star <<'SCRIPT'
 ranks = 2
@@ -80,7 +80,7 @@ def run(io, rank):
     while state["left"] > 0:
         state["left"] -= 1
         if io.exists("/a") and io.exists("/b"): return
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >list_of_results.star <<'SCRIPT'
 ranks = 2
@@ -92,7 +92,7 @@ def run(io, rank):
     while len(sizes) < 3:
         sizes.append(io.size("/f"))
         if sizes[-1] == 2: return
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >increment_in_else.star <<'SCRIPT'
 ranks = 2
@@ -104,7 +104,7 @@ def run(io, rank):
     while not done and n < 3:
         if io.size("/f") == 2: done = True
         else: n += 1
-    if not done: fail("timeout")
+    if not done: raise_timeout("timeout")
 SCRIPT
 cat >capped_backoff.star <<'SCRIPT'
 ranks = 2
@@ -117,7 +117,7 @@ def run(io, rank):
         if io.size("/f") == 2: return
         waited += delay
         if delay < 4: delay *= 2
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >tuple_backoff.star <<'SCRIPT'
 ranks = 2
@@ -129,7 +129,7 @@ def run(io, rank):
     while waited < 5:
         if io.size("/f") == 2: return
         waited, delay = waited + delay, delay * 2
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >length_of_delays.star <<'SCRIPT'
 ranks = 2
@@ -144,14 +144,14 @@ def run(io, rank):
         if io.size("/f") == 2: return
         waited += DELAYS[n]
         n += 1
-    fail("timeout")
+    raise_timeout("timeout")
 SCRIPT
 cat >recursion_on_a_slice.star <<'SCRIPT'
 ranks = 2
 def setup(io): io.create("/f")
 def wait(io, delays):
     if io.size("/f") == 2: return
-    if not delays: fail("timeout")
+    if not delays: raise_timeout("timeout")
     wait(io, delays[1:])
 def run(io, rank):
     if rank == 0:
