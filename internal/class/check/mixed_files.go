@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"path"
 	"slices"
 
@@ -12,7 +13,14 @@ import (
 func (c *Check) checkMixedFiles(base, other task.Context, paths []string) (fails bool) {
 	files := mixedFiles{fsview.View{Context: base, FileSystem: c.fileSystem}, fsview.View{Context: other, FileSystem: c.fileSystem}, paths}
 	phases := c.GetPhases()
-	phases[0].Run = func(context task.Context, key string) error { return c.runTask(mixedContext{context, files}, key) }
+	phases[0].Run = func(context task.Context, key string) error {
+		if fails { // The remaining tasks cannot change the result.
+			return nil
+		}
+		err := c.runTask(mixedContext{context, files}, key)
+		_, fails = errors.AsType[*task.Failure](err)
+		return err
+	}
 	failures, _ := task.RunProgram(task.Program{Oracle: phases}, nil, func(event int32) bool { return base.HasExecutedAny(event) })
 	return len(failures) > 0
 }

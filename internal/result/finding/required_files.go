@@ -16,8 +16,15 @@ func SelectRequiredFiles(actual, expected map[string]string, fails func(paths []
 	if len(differing) == 0 || fails(nil) {
 		return nil
 	}
-	for len(differing) > 0 && fails(differing) {
-		minimal := minimizeFiles(nil, differing, fails)
+	for len(differing) > 0 {
+		// Usually each damaged file fails alone. Trying the next one first then saves a bisection per file.
+		minimal := differing[:1]
+		if len(required) == 0 || !fails(minimal) {
+			if !fails(differing) {
+				break
+			}
+			minimal = minimizeFiles(nil, differing, fails)
+		}
 		differing = slices.DeleteFunc(slices.Clone(differing), func(file string) bool { return slices.Contains(minimal, file) })
 		required = append(required, minimal...)
 	}
