@@ -134,26 +134,45 @@ func (g *chainGraph) orderChains(budget *WorkBudget) [][]int32 {
 			scores[chain] += weights[other]
 		}
 	}
+	// cliques has, for each chain, the latest clique that an elimination has made of it and others. Only neighbors outside it can lack an edge.
+	cliques := make([]indexSet, len(g.chains))
+	unconnected := bitset.NewSet[int](len(g.chains))
 	for position := range slices.Backward(order) {
 		best := slices.Index(scores, slices.Min(scores))
-		order[position], scores[best] = g.chains[best], math.MaxInt
-		for other := range g.neighbors[best].GetNodes() {
-			target := g.neighbors[other]
-			target.Add(other)
-			for i, word := range g.neighbors[best] {
-				for word &^= target[i]; word != 0; word &= word - 1 {
-					scores[other] += weights[i<<6+bits.TrailingZeros64(word)]
-				}
-			}
-			target.AddAll(g.neighbors[best])
-			target.Remove(other)
-			target.Remove(best)
-			scores[other] -= weights[best]
-			budget.addWork(connectChainCost, 1, 2*len(target))
+		order[position] = g.chains[best]
+		scores[best] = math.MaxInt
+		neighbors := g.neighbors[best]
+		copy(unconnected, neighbors)
+		if cliques[best] != nil {
+			unconnected.Subtract(cliques[best])
 		}
+		for other := range unconnected.GetNodes() {
+			g.connectChain(other, neighbors, weights, scores)
+		}
+		for other := range neighbors.GetNodes() {
+			g.neighbors[other].Remove(best)
+			scores[other] -= weights[best]
+			cliques[other] = neighbors
+		}
+		budget.addWork(connectChainCost, neighbors.CountNodes(), 2*len(neighbors))
 		budget.addWork(eliminateChainCost, 1, len(scores))
 	}
 	return order
+}
+
+// connectChain adds the missing edges between chain and others, and the weight of each new neighbor to the scores of both ends.
+func (g *chainGraph) connectChain(chain int, others indexSet, weights, scores []int) {
+	known := g.neighbors[chain]
+	for i, word := range others {
+		for word &^= known[i]; word != 0; word &= word - 1 {
+			if other := i<<6 + bits.TrailingZeros64(word); other != chain {
+				known.Add(other)
+				g.neighbors[other].Add(chain)
+				scores[chain] += weights[other]
+				scores[other] += weights[chain]
+			}
+		}
+	}
 }
 
 // selectSeparatorPivot returns the median undecided literal of the first separator that has any.
