@@ -10,7 +10,8 @@ work_directory=$3
 shift 3
 
 checker=checker.py
-checksummed_pattern=
+# declaration has the flag and the pattern that tell crashcut which torn contents the checker cannot tell apart.
+declaration=
 build_programs() { :; }
 write_initial_files() { python3 "$source_directory/program.py" setup; }
 # run_program WRAPPER... runs the program as the last arguments of WRAPPER.
@@ -25,8 +26,7 @@ prepare)
 	write_initial_files
 	;;
 trace)
-	run_program crashcut trace --stripefs run=. --checker "$source_directory/$checker" \
-		${checksummed_pattern:+--checksummed "$checksummed_pattern"} "$@" --
+	run_program crashcut trace --stripefs run=. --checker "$source_directory/$checker" ${declaration:+"$declaration"} "$@" --
 	;;
 native)
 	run_program env >"$work_directory/stdout"

@@ -2,3 +2,4 @@
 # with equal values, and the record count lies within one sector.
 # Bug: nc_sync only flushes the library's buffer, so a power loss after the line loses the record or the record count.
 checker=history_checker.py
+declaration=--append-only=history.nc
