@@ -219,6 +219,7 @@ func TestUnmodelledChangeIsAnErrorUnlessExcluded(t *testing.T) {
 		{getScenarioCommand("exchange"), "RENAME_EXCHANGE is not modelled"},
 		{getScenarioCommand("tmpfile"), "O_TMPFILE is not modelled"},
 		{getShellCommand("mkfifo a/g; rm a/g"), "creating a special file"},
+		{getShellCommand("chmod +t a/f; chmod -t a/f"), "the sticky bit is not modelled"},
 		{getShellCommand("mv a/f b/f"), "are not on one server"},
 		{getShellCommand("ln a/f outside"), "are not on one server"},
 	} {
@@ -232,6 +233,30 @@ func TestUnmodelledChangeIsAnErrorUnlessExcluded(t *testing.T) {
 		if recorded, err := recordCommand(t, setup, test.command, "f", "/g"); err != nil || len(recorded.Setup)+len(recorded.Events) > 0 {
 			t.Errorf("%q with exclusions: trace %+v, error %v", test.command, recorded, err)
 		}
+	}
+}
+
+func TestStateThatNoImageHoldsIsRefusedByName(t *testing.T) {
+	const setAttribute = "import os; os.setxattr('a/f', 'trusted.id', b'1')"
+	for name, test := range map[string]struct{ setup, program, expected string }{
+		"initial-mode":      {"chmod +t a/f", "", "a/f has the sticky bit"},
+		"created-mode":      {"", "import os; os.open('a/g', os.O_CREAT, 0o1000); os.unlink('a/g')", "the sticky bit is not modelled"},
+		"initial-attribute": {`python3 -c "` + setAttribute + `"`, "", "an image cannot hold trusted.id"},
+		"added-attribute":   {"", setAttribute, "the attribute trusted.id is not modelled"},
+		"fuse":              {"", "import os\ntry: os.open('/dev/fuse', os.O_RDWR)\nexcept OSError: pass", "a FUSE file system cannot be mounted"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if strings.HasSuffix(name, "attribute") && unix.Setxattr(t.TempDir(), "trusted.id", nil, 0) != nil {
+				t.Skip("the test needs CAP_SYS_ADMIN")
+			}
+			if _, err := os.Stat("/dev/fuse"); name == "fuse" && err != nil {
+				t.Skip(err)
+			}
+			_, err := recordCommand(t, ": >a/f; "+test.setup, getPythonCommand(t, test.program))
+			if err == nil || !strings.Contains(err.Error(), test.expected) {
+				t.Errorf("the error is %v, expected %q", err, test.expected)
+			}
+		})
 	}
 }
 

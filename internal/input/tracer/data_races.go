@@ -51,8 +51,13 @@ func listReadGroups(steps []capture.Step, canOvertake func(read, change capture.
 	type reader struct{ task, callName string }
 	// pending holds the indexes of each reader of a path. descendants holds those paths by their ancestors.
 	pending, descendants := map[string]map[reader][]int{}, map[string][]string{}
+	// linkPaths holds the paths by which each file has been read.
+	linkPaths := map[capture.FileKey][]string{}
 	for index, step := range steps {
 		if step.IsRead() && !step.IsAwaited {
+			if step.File != (capture.FileKey{}) && !slices.Contains(linkPaths[step.File], step.Path) {
+				linkPaths[step.File] = append(linkPaths[step.File], step.Path)
+			}
 			if pending[step.Path] == nil {
 				pending[step.Path] = map[reader][]int{}
 				for ancestor := path.Dir(step.Path); len(ancestor) > 1; ancestor = path.Dir(ancestor) {
@@ -70,7 +75,7 @@ func listReadGroups(steps []capture.Step, canOvertake func(read, change capture.
 			changedPaths = slices.Concat(descendants[step.Path], descendants[step.NewPath],
 				[]string{step.Path, step.NewPath, path.Dir(step.Path), path.Dir(step.NewPath)})
 		}
-		for _, changedPath := range changedPaths {
+		for _, changedPath := range append(changedPaths, linkPaths[step.File]...) {
 			maps.DeleteFunc(pending[changedPath], func(_ reader, indexes []int) bool {
 				isComplete := canOvertake(steps[indexes[len(indexes)-1]], step)
 				if isComplete {
@@ -83,23 +88,26 @@ func listReadGroups(steps []capture.Step, canOvertake func(read, change capture.
 	return groups
 }
 
-// addFurtherReads adds to t.dataRaces the last read before a change of the same task, which a pool can give to another one. It also
-// adds up to maxInnerReadCount of the reads before an overtaken one, because the other task may not wait for these either.
-func (t *orderingTest) addFurtherReads() {
+func (t *orderingTest) addFurtherReads() { t.dataRaces = append(t.dataRaces, t.listFurtherReads()...) }
+
+// listFurtherReads returns the last read before a change of the same task, which a pool can give to another one. It also
+// returns up to maxInnerReadCount of the reads before an overtaken one, because the other task may not wait for these either.
+func (t *orderingTest) listFurtherReads() (reads []int) {
 	const maxInnerReadCount = 6
 	poolGroups := listReadGroups(t.baseline.Steps, func(read, change capture.Step) bool { return read.Task == change.Task && read.MayBelongToPool() })
 	for _, group := range slices.Concat(poolGroups, listReadGroups(t.baseline.Steps, isOtherTask)) {
 		last := len(group) - 1
-		if t.dataRaces = append(t.dataRaces, group[last]); !t.isOvertaken[group[last]] {
+		if reads = append(reads, group[last]); !t.isOvertaken[group[last]] {
 			continue
 		}
 		// The inner positions range from 1 to last-1.
 		innerCount := min(last-1, maxInnerReadCount)
 		for position := range innerCount {
-			t.dataRaces = append(t.dataRaces, group[1+position*(last-2)/max(innerCount-1, 1)])
+			reads = append(reads, group[1+position*(last-2)/max(innerCount-1, 1)])
 		}
-		t.dataRaces = append(t.dataRaces, group[0])
+		reads = append(reads, group[0])
 	}
+	return reads
 }
 
 // runFurtherReadPlans holds the reads of addFurtherReads. The second round has those before the ones that the first has added.
@@ -122,6 +130,7 @@ func (t *orderingTest) addDataRaces() bool {
 		}
 	}
 	t.dataRaces = nil
+	t.applyBriefHolds()
 	return len(t.isCandidate) > previousCount
 }
 

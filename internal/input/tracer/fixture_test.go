@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -80,7 +81,7 @@ func recordExecutions(t *testing.T, options Options) []*trace.Trace {
 	executions := testutil.RequireValue(Record(t.Context(), options))(t)
 	t.Log(len(executions), "executions:", executions[0].Execution.Coverage)
 	for _, entry := range executions[0].Execution.Coverage {
-		if entry.Kind != sdktrace.ScheduleBound && entry.Kind != trace.ExcludedNames && entry.Kind != furtherSchedules {
+		if !slices.Contains([]string{sdktrace.ScheduleBound, trace.ExcludedNames, furtherSchedules, timedHolds}, entry.Kind) {
 			t.Errorf("unexpected coverage %+v", entry)
 		}
 	}

@@ -36,6 +36,8 @@ type orderingTest struct {
 	longTimedSteps []int
 	// sleepSteps is its counterpart for Hold.HasSleep.
 	sleepSteps []int
+	// isTimed holds each step that has been in one of those three lists.
+	isTimed map[int]bool
 	// needsEarlierHolds holds the steps whose latest hold in holdPastTimeouts was overtaken, has changed the run, or was not reached,
 	// and those for which such a step has stood.
 	needsEarlierHolds map[int]bool
@@ -43,6 +45,8 @@ type orderingTest struct {
 	isUnowned map[int]bool
 	// isOvertaken holds each step that has been in overtakenSteps, and isDropped each former candidate that a rerun has not made.
 	isOvertaken, isDropped map[int]bool
+	// briefHolds has the results of runScreeningPlans by their steps, until those become candidates.
+	briefHolds map[int]capture.Hold
 	// directedPlans end a hold that has changed the control flow after each call that overtook it.
 	directedPlans []capture.Plan
 	// expectedEffects are those of the baseline, and from the control run on only those that it has repeated.
@@ -77,6 +81,10 @@ func (r *recording) testOrderings(ctx context.Context, baseline *capture.Log) {
 	if timedSteps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.timedSteps, t.longTimedSteps, t.sleepSteps)))); len(timedSteps) > 0 {
 		r.addUntestedOrderings("calls that no rerun has held until the timeout of another task's wait", len(timedSteps))
 	}
+	if len(t.isTimed) > 0 {
+		const text = "calls that were held while another task slept or could time out; if it stops waiting later, raise --hold-time above that time"
+		r.coverage = append(r.coverage, sdktrace.ScheduleCoverage{Kind: timedHolds, Text: text, Count: len(t.isTimed)})
+	}
 	if len(t.failures) > 0 {
 		r.addUntestedOrderings(fmt.Sprintf("reruns that are not judged (%s)", t.failures[0]), len(t.failures))
 	}
@@ -91,6 +99,9 @@ func (t *orderingTest) formatBound() string {
 	const format = "%d tested schedules, with %d of %d calls held and a hold time of %v"
 	return fmt.Sprintf(format, 1+t.rerunCount, len(t.isCandidate)-len(t.untested), len(t.isCandidate), t.HoldTime)
 }
+
+// timedHolds is the ScheduleCoverage.Kind that counts orderingTest.isTimed.
+const timedHolds = "timed_holds"
 
 // furtherSchedules is the ScheduleCoverage.Kind that counts the reruns of runLastPlans.
 const furtherSchedules = "further_schedules"
@@ -117,6 +128,7 @@ func (t *orderingTest) setBaseline(baseline *capture.Log) {
 	t.baseline, t.expectedEffects = baseline, listEffects(baseline)
 	t.untested, t.isCandidate, t.isShortened = nil, map[int]bool{}, map[int]bool{}
 	t.needsEarlierHolds = map[int]bool{}
+	t.isTimed = map[int]bool{}
 	t.isUnowned, t.isOvertaken, t.isDropped = map[int]bool{}, map[int]bool{}, map[int]bool{}
 	t.dataRaces = slices.Concat(listReadCandidates(baseline.Steps), listWriteCandidates(baseline.Steps))
 	t.firstCandidates, t.isConcurrent = listCandidates(baseline.Steps)
@@ -135,6 +147,7 @@ func (t *orderingTest) addCandidates(stepIndexes []int) {
 			t.isCandidate[index], t.untested = true, append(t.untested, index)
 		}
 	}
+	t.applyBriefHolds()
 }
 
 const observedSchedule = "only the observed schedule"
@@ -166,6 +179,9 @@ func (t *orderingTest) runPlans(ctx context.Context) error {
 	t.request.Environment = mergeEnvironments(t.request.Environment, loopbackEnvironment)
 	if (!t.baseline.HasRanks || !t.relaxMPI(ctx)) && t.preloadSources(ctx, lineBufferingSource) != nil {
 		t.addUntestedOrderings("without cc, a line in the buffer of a pipe does not overtake a held call", 0)
+	}
+	if err := t.runScreeningPlans(ctx); err != nil {
+		return err
 	}
 	for _, stepIndexes := range t.groupFirstCandidates() {
 		if err := t.runInitialPlans(ctx, stepIndexes); err != nil {
@@ -345,6 +361,9 @@ func (t *orderingTest) applyHolds(stepIndexes []int, holds []capture.Hold, hasDi
 		isTested[hold.StepIndex], t.isShortened[hold.StepIndex] = !hold.IsLate, hold.IsShortened && !hold.IsLate
 		if hold.ReorderedCount > 0 {
 			t.overtakenSteps, t.isOvertaken[hold.StepIndex] = append(t.overtakenSteps, hold.StepIndex), true
+		}
+		if (hold.HasPendingTimeout || hold.HasSleep || hold.HasLongTimeout) && !hold.IsLate {
+			t.isTimed[hold.StepIndex] = true
 		}
 		if hold.HasPendingTimeout && !hold.IsLate {
 			t.timedSteps = append(t.timedSteps, hold.StepIndex)

@@ -86,7 +86,7 @@ func attributeRankOutput(records []capture.Record) map[int][]byte {
 	sources, outputs := map[lineKey][]int{}, map[int][]byte{}
 	for _, line := range listLines(records, capture.RankOutputRecord) {
 		text := line.getKey()
-		for ancestor := records[line.recordIndex].Task; ancestor != ""; ancestor = ancestor[:max(strings.LastIndexByte(ancestor, '.'), 0)] {
+		for ancestor := records[line.recordIndex].Task; ancestor != ""; ancestor = capture.GetParentTask(ancestor) {
 			sources[lineKey{ancestor, text}] = append(sources[lineKey{ancestor, text}], line.recordIndex)
 		}
 	}

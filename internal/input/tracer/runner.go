@@ -67,6 +67,9 @@ func (r *runner) prepareRequest(o Options, scratchDirectory string) (err error) 
 	// LeakSanitizer cannot run under ptrace.
 	leakOptions := "LSAN_OPTIONS=" + strings.TrimPrefix(os.Getenv("LSAN_OPTIONS")+":detect_leaks=0", ":")
 	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath, leakOptions})
+	if o.RecordsStacks {
+		request.Environment = append(request.Environment, "CRASHCUT_PYTHON_STACKS=1")
+	}
 	return cmp.Or(program.Err, os.WriteFile(r.scratchDirectory+"/sitecustomize.py", siteCustomization, 0o600))
 }
 
@@ -139,11 +142,9 @@ func (r *runner) runReplica(ctx context.Context, rerun capture.Rerun) (_ *captur
 	}
 	rerun.Devices = map[string]uint64{}
 	for _, private := range replica.ListDirectories() {
-		var status unix.Stat_t
-		if err := unix.Stat(private, &status); err != nil {
+		if rerun.Devices[private], err = capture.ReadFileSystemDevice(private); err != nil {
 			return nil, fmt.Errorf("stat %s: %w", private, err)
 		}
-		rerun.Devices[private] = status.Dev
 	}
 	input, err := r.openInput()
 	if err != nil {

@@ -36,6 +36,9 @@ func (c sourceCache) describeSite(record *capture.Record) trace.Site {
 			sources = append(sources, source)
 		}
 	}
+	if len(record.PythonStack) > 0 { // The native frames are those of the interpreter.
+		sources = record.PythonStack
+	}
 	if len(sources) > 0 {
 		site, site.Callers = sources[0], sdktrace.EncodeCallers(sources[1:])
 	}

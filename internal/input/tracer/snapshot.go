@@ -55,6 +55,9 @@ func (s *snapshotter) addEntry(absolutePath, relativePath string) error {
 		return err
 	}
 	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix && !info.IsDir() {
+		if bit := capture.DescribeSpecialMode(status.Mode); bit != "" {
+			return fmt.Errorf("%s has %s, which an image cannot hold; if recovery does not need that file, pass --exclude", absolutePath, bit)
+		}
 		if firstPath, exists := s.firstPaths[status.Ino]; exists {
 			s.addEvent(trace.Event{Op: trace.Link, Path: firstPath, NewPath: relativePath})
 			return nil
@@ -88,7 +91,7 @@ func (s *snapshotter) addEntry(absolutePath, relativePath string) error {
 		return fmt.Errorf("%s is a special file, which an image cannot hold; pass --exclude", absolutePath)
 	}
 	if err := s.addAttributes(absolutePath, relativePath); err != nil {
-		return fmt.Errorf("read the attributes of %s: %w", absolutePath, err)
+		return fmt.Errorf("the attributes of %s: %w", absolutePath, err)
 	}
 	return nil
 }
@@ -103,8 +106,11 @@ func (s *snapshotter) addAttributes(absolutePath, relativePath string) error {
 		return err
 	}
 	for _, name := range slices.Sorted(strings.SplitSeq(string(buffer[:length]), "\x00")) {
-		if !capture.IsUserAttribute(name) {
+		if name == "" || capture.IsPermissionAttribute(name) {
 			continue
+		}
+		if !capture.IsUserAttribute(name) {
+			return fmt.Errorf("an image cannot hold %s; if recovery does not need that file, pass --exclude", name)
 		}
 		if length, err = unix.Getxattr(absolutePath, name, buffer); err != nil {
 			return err

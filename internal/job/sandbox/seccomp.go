@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -48,17 +49,24 @@ func keepProcessesDumpable() error {
 	})
 }
 
+// CallCondition selects the calls with Number by whether the lower half of one argument has any bit of Mask.
+type CallCondition struct {
+	Number, ArgumentIndex, Mask uint32
+	HasBit                      bool
+}
+
 // FilterSystemCalls applies the seccomp action to the calls in numbers and to those above lastNumber, and foreignAction
-// to all calls of another ABI. It affects the calling thread and its descendants, and sets no_new_privs.
-func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint32) error {
-	filter, err := buildFilter(numbers, lastNumber, action, foreignAction)
+// to all calls of another ABI. It allows a call that fails its element of conditions. It affects the calling thread and its descendants,
+// and sets no_new_privs.
+func FilterSystemCalls(numbers []uint32, lastNumber, action, foreignAction uint32, conditions ...CallCondition) error {
+	filter, err := buildFilter(numbers, lastNumber, action, foreignAction, conditions...)
 	if err != nil {
 		return err
 	}
 	return InstallFilter(filter)
 }
 
-func buildFilter(numbers []uint32, lastNumber, action, foreignAction uint32) ([]unix.SockFilter, error) {
+func buildFilter(numbers []uint32, lastNumber, action, foreignAction uint32, conditions ...CallCondition) ([]unix.SockFilter, error) {
 	architecture, isKnown := auditArchitectures[runtime.GOARCH]
 	if !isKnown {
 		return nil, fmt.Errorf("the architecture %s is not supported", runtime.GOARCH)
@@ -69,10 +77,20 @@ func buildFilter(numbers []uint32, lastNumber, action, foreignAction uint32) ([]
 		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: architecture, Jt: 1}, {Code: unix.BPF_RET, K: foreignAction},
 		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: lastNumber, Jf: 1}, matched,
 	}
+	allowed := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
+	for _, condition := range conditions {
+		outcomes := []unix.SockFilter{matched, allowed}
+		if !condition.HasBit {
+			slices.Reverse(outcomes)
+		}
+		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: condition.Number, Jf: 4},
+			unix.SockFilter{Code: load, K: getArgumentOffset(condition.ArgumentIndex)},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JSET, K: condition.Mask, Jf: 1}, outcomes[0], outcomes[1])
+	}
 	for _, number := range numbers {
 		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, matched)
 	}
-	return append(filter, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}), nil
+	return append(filter, allowed), nil
 }
 
 // InstallFilter adds a seccomp filter to the calling thread and its descendants.

@@ -226,6 +226,9 @@ func (c *call) declareStep(op trace.Op, target operand, handleResult func(result
 func (c *call) newStep(op trace.Op, target operand) Step {
 	p := c.task.process
 	step := Step{Task: c.task.name, Op: op, Path: target.absolutePath, IsLauncher: launcherPattern.MatchString(p.program)}
+	if target.getType() == unix.S_IFREG {
+		step.File = target.getKey()
+	}
 	if c.task.name == p.name && p.parent != nil && launcherPattern.MatchString(p.parent.program) {
 		step.Launcher, step.PassedBarrierCount = p.parent.name, p.barrierPhase/2
 	}
@@ -234,9 +237,10 @@ func (c *call) newStep(op trace.Op, target operand) Step {
 
 func (c *call) newRecord(kind RecordKind, file FileKey, event trace.Event) Record {
 	p := c.task.process
-	record := Record{kind, event, file, c.task.name, p.name, c.name, p.program, nil, 0}
+	record := Record{kind, event, file, c.task.name, p.name, c.name, p.program, nil, nil, 0}
 	if c.RecordsStacks && event.Op != 0 {
 		record.Stack = c.unwindStack()
+		record.PythonStack = c.readPythonStack()
 	}
 	if c.step.IsPureSync {
 		record.StartIndex = c.startRecordCount
@@ -267,9 +271,10 @@ func (c *call) rejectCall(format string, arguments ...any) {
 // rejectChange makes the success of c an error if target is traced, because no persistence model describes change.
 func (c *call) rejectChange(change string, target operand) {
 	if target.isTraced() {
-		c.handleResult = func(int64) {
-			const format = "%s is not modelled, and can change %s; if recovery does not need that file, pass --exclude"
-			c.rejectCall(format, change, target.absolutePath)
-		}
+		c.handleResult = func(int64) { c.rejectUnmodelled(change, target) }
 	}
+}
+
+func (c *call) rejectUnmodelled(change string, target operand) {
+	c.rejectCall("%s is not modelled, and can change %s; if recovery does not need that file, pass --exclude", change, target.absolutePath)
 }

@@ -46,7 +46,7 @@ type Rerun struct {
 	Baseline []Step
 	// Journal is undone before the program starts.
 	Journal
-	// Devices holds the device that each private directory has outside the sandbox.
+	// Devices holds the result of ReadFileSystemDevice that each private directory has outside the sandbox.
 	Devices map[string]uint64
 	// HoldTime is the shortest hold beside a task that may continue by itself. No hold continues after Deadline.
 	HoldTime time.Duration
@@ -55,7 +55,7 @@ type Rerun struct {
 	MaxTimeout time.Duration
 }
 
-// Plan selects the holds of a rerun. At most one call is held at a time, so a hold is a test of that call alone.
+// Plan selects the holds of a rerun. Unless HoldsTogether, at most one call is held at a time, so a hold is a test of that call alone.
 type Plan struct {
 	// StepIndexes are sorted indexes of Rerun.Baseline.
 	StepIndexes []int
@@ -63,6 +63,11 @@ type Plan struct {
 	ReorderedLimit int
 	// IsStrict leaves out each hold that would be Hold.IsLate, and lets none be Hold.IsShortened.
 	IsStrict bool
+	// IsBrief ends a hold without a result before another task overtakes it, or after a few ticks, so that one rerun tests all calls
+	// for which the other tasks block. It holds a read in any task, so that result needs as many such reads as the baseline has.
+	IsBrief bool
+	// HoldsTogether holds all StepIndexes, which must be starts, at once. They have results only if all other steps overtake them.
+	HoldsTogether bool
 	// AwaitsTimeouts extends each hold past the timeouts of the calls in which the other tasks wait.
 	// AwaitsLongTimeouts also includes those of Hold.HasLongTimeout.
 	AwaitsTimeouts, AwaitsLongTimeouts bool
@@ -87,6 +92,8 @@ type Step struct {
 	Op   trace.Op
 	// Path is the absolute path of the operand, and NewPath the destination of a rename or a link.
 	Path, NewPath string
+	// File is the regular file that Path names at the entry, or zero.
+	File FileKey
 	// ReadName is empty, or names a system call that reads or looks up the traced Path while a second task exists.
 	ReadName string
 	// StartTime and EndTime are those of the entry and the return, since the program's start.
@@ -173,8 +180,9 @@ type Record struct {
 	// Task and Process are the Step.Task of the caller and of its first thread.
 	Task, Process     string
 	CallName, Program string
-	// Stack starts with the innermost frame.
-	Stack []Frame
+	// Stack and PythonStack start with the innermost frame. The second has only the program's own modules.
+	Stack       []Frame
+	PythonStack []trace.Site
 	// StartIndex is, for a sync that others can overlap, the length of the log at its start. Otherwise it is 0.
 	StartIndex int
 }

@@ -18,6 +18,8 @@ type holdClock struct {
 	// tickStart and initialCounts are the wall time and the processor ticks, by task ID, at the start of this tick.
 	tickStart     time.Time
 	initialCounts map[int]int
+	// lastSample is the wall time of the last test for the end of a tick, which reads a file per task.
+	lastSample time.Time
 }
 
 func (c *holdClock) startTick(tasks map[int]*task) {
@@ -30,9 +32,10 @@ func (c *holdClock) startTick(tasks map[int]*task) {
 
 // advanceTime ends the current tick if it is complete for all tasks other than heldTask.
 func (c *holdClock) advanceTime(tasks map[int]*task, heldTask *task) {
-	if time.Since(c.tickStart) < tickDuration {
+	if time.Since(c.tickStart) < tickDuration || time.Since(c.lastSample) < maxPollPeriod {
 		return
 	}
+	c.lastSample = time.Now()
 	// In a loop of short processes, only the parent that reaps them accumulates a tick.
 	hasBusyNewTask, hasComputed := false, false
 	for id, current := range tasks {
@@ -40,7 +43,7 @@ func (c *holdClock) advanceTime(tasks map[int]*task, heldTask *task) {
 		switch initialCount, isKnown := c.initialCounts[id]; {
 		case isKnown && tickCount > initialCount:
 			hasComputed = true
-		case !isBusy || current == heldTask:
+		case !isBusy || current == heldTask || current.isHeldTogether:
 		case isKnown:
 			return
 		case tickCount == 0:
@@ -66,5 +69,5 @@ func (t *task) readActivity() (tickCount int, isBusy bool) {
 		tickCount += count
 	}
 	letter := fields[0]
-	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && t.readState(nil) == runnableState
+	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && !t.readBlockedCall().isClone()
 }

@@ -224,6 +224,8 @@ func decodeSetxattr(a argument) func(*call) {
 		if c.prepareInodeChange(target); IsUserAttribute(name) {
 			data := c.readMemory(c.getArgument(2), int(min(c.getArgument(3), disk.MaxAttributeLength)))
 			c.declareFileEvent(target, trace.Event{Op: trace.Setxattr, Name: name, Data: data})
+		} else if !IsPermissionAttribute(name) {
+			c.rejectChange("the attribute "+name, target)
 		}
 	}
 }
@@ -232,15 +234,17 @@ func decodeSetxattr(a argument) func(*call) {
 func decodeUnmodelledAttribute(a argument, nameIndex int) func(*call) {
 	return func(c *call) {
 		target := c.findOperand(a)
-		if c.prepareInodeChange(target); IsUserAttribute(c.readString(nameIndex)) {
-			c.rejectChange("this change of an extended attribute", target)
+		c.prepareInodeChange(target)
+		if name := c.readString(nameIndex); !IsPermissionAttribute(name) {
+			c.rejectChange("this change of the attribute "+name, target)
 		}
 	}
 }
 
+// decodeIoctl makes a traced directory lack reflinks, as ext4 does. A program such as cp then copies the data.
 func decodeIoctl(c *call) {
-	if request := uint32(c.getArgument(1)); request == unix.FICLONE || request == unix.FICLONERANGE {
-		c.rejectChange("cloning extents (FICLONE)", c.findOperand(firstDescriptor))
+	if request := uint32(c.getArgument(1)); (request == unix.FICLONE || request == unix.FICLONERANGE) && c.findOperand(firstDescriptor).isTraced() {
+		c.denyCall(unix.EOPNOTSUPP)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // Untraced is the server of a path that is outside the traced directories, or excluded.
@@ -34,8 +36,30 @@ func GetRelativePath(root, absolutePath string) (string, bool) {
 	return path.Join("/", rest), true
 }
 
-// IsUserAttribute reports whether an image has the extended attribute. The other namespaces hold permissions.
+// An image has no permissions. It cannot hold the other attributes and bits of a mode either, in which a program can store data.
+
+// IsUserAttribute reports whether an image has the extended attribute.
 func IsUserAttribute(name string) bool { return strings.HasPrefix(name, "user.") }
+
+// IsPermissionAttribute reports whether the extended attribute is an access control list or a security label.
+func IsPermissionAttribute(name string) bool {
+	return strings.HasPrefix(name, "system.") || strings.HasPrefix(name, "security.")
+}
+
+// DescribeSpecialMode returns the name of a bit of the st_mode of a regular file that is no permission, or "".
+func DescribeSpecialMode(mode uint32) string {
+	switch {
+	case mode&unix.S_IFMT != unix.S_IFREG:
+		return ""
+	case mode&unix.S_ISVTX != 0:
+		return "the sticky bit"
+	case mode&unix.S_ISUID != 0:
+		return "the set-user-ID bit"
+	case mode&unix.S_ISGID != 0:
+		return "the set-group-ID bit"
+	}
+	return ""
+}
 
 func (d Directories) isExcluded(filePath string) bool {
 	for ; filePath != "/"; filePath = path.Dir(filePath) {

@@ -18,6 +18,15 @@ const gapFactor = 2
 // A hold outlasts a timeout of up to maxAwaitedTimeout, until the holds of a rerun have spent maxExtensionTime on that.
 const maxAwaitedTimeout, maxExtensionTime = 30 * time.Second, time.Minute
 
+// Under Plan.IsBrief, a hold lasts at most briefHoldTime, and a rerun holds nothing after maxExpiredCount such holds.
+const briefHoldTime, maxExpiredCount = 2 * tickDuration, 16
+
+// heldStart is the start of task, which repeats the baseline step at stepIndex.
+type heldStart struct {
+	task      *task
+	stepIndex int
+}
+
 // holder executes the Plan of a rerun.
 type holder struct {
 	*Rerun
@@ -48,10 +57,20 @@ type holder struct {
 	surplusStepCount int
 	// probeEndTime is zero, or the time at which a run with skipped sleeps ends unless it is in another hold.
 	probeEndTime time.Time
+	// expiredCount counts the holds that have lasted briefHoldTime under Plan.IsBrief.
+	expiredCount int
+	// lastChangeIndex and lastReadIndex are the highest indexes of the changes or marks, and of the reads, that have run under it.
+	lastChangeIndex, lastReadIndex int
+	// furtherStarts are held together with heldCall under Plan.HoldsTogether, in their order.
+	furtherStarts []heldStart
 }
 
-// admitCall reports whether c may execute now. Otherwise c becomes h.heldCall.
-func (h *holder) admitCall(c *call) bool {
+// admitCall reports whether c may execute now. Otherwise t.holder holds it.
+func (t *tracer) admitCall(c *call) bool {
+	h := &t.holder
+	if h.IsBrief && h.heldCall != nil && !h.heldCall.step.commutesWith(c.step) {
+		t.releaseHeldCall()
+	}
 	var index int
 	if c.step.Op == trace.Mark {
 		index = h.matchOutput(c.task.name, c.task.outputLength)
@@ -74,7 +93,15 @@ func (h *holder) admitCall(c *call) bool {
 		h.recordProgress(c, index)
 	}
 	_, isPlanned := slices.BinarySearch(h.StepIndexes, index)
-	isPlanned = isPlanned && h.surplusStepCount < maxSurplusStepCount
+	isPlanned = isPlanned && h.surplusStepCount < maxSurplusStepCount && h.expiredCount < maxExpiredCount
+	if h.IsBrief && !h.admitInOrder(c.step, index) {
+		return true
+	}
+	if isPlanned && h.HoldsTogether && h.heldCall != nil {
+		c.task.isHeldTogether = true
+		h.furtherStarts = append(h.furtherStarts, heldStart{c.task, index})
+		return false
+	}
 	if isLate := h.lastReorderedIndex > index; isPlanned && h.heldCall == nil && (!isLate || !h.IsStrict) {
 		h.heldCall, h.result, c.isDelayed = c, Hold{StepIndex: index, IsLate: isLate}, true
 		h.hasEndTime, h.isExtended, h.timeoutsEnd, h.startTime = false, false, 0, h.clock.time
@@ -82,6 +109,23 @@ func (h *holder) admitCall(c *call) bool {
 		h.interruptSleeps(c.tasks)
 	}
 	return h.heldCall != c
+}
+
+// commutesWith reports whether the order of s and a later step of another task has no effect.
+func (s Step) commutesWith(later Step) bool {
+	return later.Op == StartOp && (later.ReadName == "" || s.ReadName != "")
+}
+
+// admitInOrder notes that step repeats the baseline step at index. It reports whether none of the steps that could have
+// overtaken it has run yet, as one can after a hold without a result.
+func (h *holder) admitInOrder(step Step, index int) bool {
+	isInOrder := h.lastChangeIndex <= index && (step.ReadName != "" || h.lastReadIndex <= index)
+	if step.Op != StartOp {
+		h.lastChangeIndex = max(h.lastChangeIndex, index)
+	} else if step.ReadName != "" {
+		h.lastReadIndex = max(h.lastReadIndex, index)
+	}
+	return isInOrder
 }
 
 // recordProgress notes that c repeats the baseline step at index.
@@ -98,8 +142,9 @@ func (h *holder) recordProgress(c *call, index int) {
 	}
 }
 
-// hasExpired reports whether the other tasks have had enough time to run before h.heldCall.
-func (h *holder) hasExpired(tasks map[int]*task) bool {
+// hasHoldExpired reports whether the other tasks have had enough time to run before the held call.
+func (t *tracer) hasHoldExpired() bool {
+	h, tasks := &t.holder, t.tasks
 	for _, other := range tasks {
 		if other.pendingCall != nil && other.pendingCall.isReordered {
 			return false
@@ -113,7 +158,7 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 		h.clock.startTick(tasks)
 	}
 	h.clock.advanceTime(tasks, h.heldCall.task)
-	if h.clock.time < h.endTime || h.awaitsRealSleeps() || h.awaitTimeouts(tasks) {
+	if h.clock.time < h.endTime || h.awaitsRealSleeps() || t.awaitTimeouts() {
 		return false
 	}
 	gaps := h.measureGaps(h.result.StepIndex)
@@ -128,11 +173,12 @@ func (h *holder) hasExpired(tasks map[int]*task) bool {
 
 // awaitTimeouts reports whether it has extended the hold past the timeouts of the calls in which other tasks wait, and past
 // the timers of all tasks. It does so once per hold, because a task may repeat such a call forever.
-func (h *holder) awaitTimeouts(tasks map[int]*task) bool {
+func (t *tracer) awaitTimeouts() bool {
+	h := &t.holder
 	if h.isExtended || h.computeEndTime() == h.clock.time {
 		return false
 	}
-	extension, longExtension := h.measureTimeouts(tasks)
+	extension, longExtension := t.measureTimeouts()
 	if h.AwaitsLongTimeouts && longExtension > 0 && longExtension < time.Until(h.Deadline) {
 		h.isExtended, h.timeoutsEnd, h.hasEndTime = true, h.clock.time+longExtension, false
 		return true
@@ -148,11 +194,12 @@ func (h *holder) awaitTimeouts(tasks map[int]*task) bool {
 
 // measureTimeouts returns the longest pending timeout of up to maxAwaitedTimeout, and the longest one of Hold.HasLongTimeout.
 // The housekeeping threads of runtimes always have long timeouts, but make no steps.
-func (h *holder) measureTimeouts(tasks map[int]*task) (short, long time.Duration) {
-	for _, current := range tasks {
+func (t *tracer) measureTimeouts() (short, long time.Duration) {
+	h := &t.holder
+	for _, current := range t.tasks {
 		timeouts := current.process.listTimerDelays()
 		hasFurtherStep := slices.ContainsFunc(h.taskQueues[current.name], func(index int) bool { return !h.isMatched[index] })
-		if timeout := current.readTimeout(); timeout <= maxAwaitedTimeout || hasFurtherStep {
+		if timeout := t.readWait(current).timeout; timeout <= maxAwaitedTimeout || hasFurtherStep {
 			timeouts = append(timeouts, timeout)
 		}
 		for _, timeout := range timeouts {
@@ -184,31 +231,53 @@ func (h *holder) computeEndTime() time.Duration {
 	return endTime + h.HoldTime
 }
 
-// updateHold queues the held call if its test is complete. isIdle is whether no task has a pending event.
+// updateHold releases the held call if its test is complete. isIdle is whether no task has a pending event.
 func (t *tracer) updateHold(isIdle bool) {
 	h := &t.holder
-	if time.Now().Before(h.Deadline) {
-		state := runnableState
-		if isIdle {
-			state = t.sampleOtherTasks(h.heldCall.task)
-		}
-		if state == runnableState && !h.hasExpired(t.tasks) {
-			return
-		}
+	if !time.Now().Before(h.Deadline) {
+		t.releaseHeldCall()
+		return
+	}
+	state := runnableState
+	if isIdle {
+		state = t.sampleOtherTasks(h.heldCall.task)
+	}
+	switch {
+	case state != runnableState && len(h.furtherStarts) > 0:
+		h.releaseLastStart() // A task most likely waits for the thread that it has just created.
+	case state != runnableState || t.hasHoldExpired():
 		h.result.IsAwaited = state == awaitingState && h.result.ReorderedCount == 0 && !t.hasPeers(h.heldCall.task)
 		t.recordHold(state != runnableState && h.surplusStepCount > 0)
+		t.releaseHeldCall()
+	case h.IsBrief && h.clock.time >= h.startTime+briefHoldTime:
+		h.expiredCount++
+		t.releaseHeldCall()
 	}
-	if h.heldCall.step.Op == StartOp {
-		resumeTask(h.heldCall.task)
+}
+
+// releaseHeldCall ends the current hold, and lets its call execute before any later one.
+func (t *tracer) releaseHeldCall() {
+	if held := t.holder.heldCall; held.step.Op == StartOp {
+		resumeTask(held.task)
 	} else {
-		t.queuedCalls = append(t.queuedCalls, h.heldCall)
+		t.queuedCalls = append(t.queuedCalls, held)
 	}
-	h.endHold()
+	t.holder.endHold()
+}
+
+func (h *holder) releaseLastStart() {
+	last := len(h.furtherStarts) - 1
+	h.furtherStarts[last].task.isHeldTogether = false
+	resumeTask(h.furtherStarts[last].task)
+	h.furtherStarts = h.furtherStarts[:last]
 }
 
 // endHold leaves h without a held call.
 func (h *holder) endHold() {
 	h.heldCall = nil
+	for len(h.furtherStarts) > 0 {
+		h.releaseLastStart()
+	}
 	if h.result.SkippedTime > 0 || !h.probeEndTime.IsZero() {
 		h.probeEndTime = time.Now().Add(time.Second + gapFactor*h.Baseline[len(h.Baseline)-1].EndTime)
 	}
@@ -218,5 +287,13 @@ func (h *holder) endHold() {
 func (t *tracer) recordHold(isAbandoned bool) {
 	h := &t.holder
 	h.result.Duration, h.result.IsAbandoned = h.clock.time-h.startTime, isAbandoned
+	if h.HoldsTogether && len(h.measureGaps(h.result.StepIndex)) > 0 {
+		return // The steps that are left may wait for any one of the starts.
+	}
 	t.summary.Holds = append(t.summary.Holds, h.result)
+	for _, start := range h.furtherStarts {
+		further := h.result
+		further.StepIndex = start.stepIndex
+		t.summary.Holds = append(t.summary.Holds, further)
+	}
 }

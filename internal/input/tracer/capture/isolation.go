@@ -109,6 +109,18 @@ func decodeMetadataChange(a argument) func(*call) {
 	return func(c *call) { c.prepareInodeChange(c.findOperand(a)) }
 }
 
+// decodeModeChange returns the decoder of a variant of chmod.
+func decodeModeChange(a argument) func(*call) {
+	return func(c *call) {
+		target := c.findOperand(a)
+		c.prepareInodeChange(target)
+		mode := uint32(c.getArgument(max(a.descriptorIndex, a.pathIndex) + 1))
+		if bit := DescribeSpecialMode(target.getType() | mode&^unix.S_IFMT); bit != "" {
+			c.rejectChange(bit, target)
+		}
+	}
+}
+
 // readSocketPath returns the path in a socket address, or "" if it has none.
 func (c *call) readSocketPath(address, length uint64) string {
 	const familySize = 2
@@ -125,6 +137,12 @@ func (c *call) denyOuterSocket(address, length uint64) {
 	if socketPath != "" && isReadOnly(c.resolvePath(unix.AT_FDCWD, socketPath, true).absolutePath) {
 		c.denyCall(unix.ECONNREFUSED)
 	}
+}
+
+func decodeConnect(c *call) {
+	family := uint16(c.readWord(c.getArgument(1)))
+	c.hasNetworkConnection = c.hasNetworkConnection || family == unix.AF_INET || family == unix.AF_INET6
+	decodeDestination(1)(c)
 }
 
 // decodeDestination returns the decoder of a call with a socket address, which its length follows.

@@ -93,7 +93,7 @@ func executeProgram(request Request) error {
 		numbers = append(numbers, uint32(number))
 	}
 	const lastNativeNumber, action = x32CallBit - 1, unix.SECCOMP_RET_TRACE
-	if err := sandbox.FilterSystemCalls(numbers, lastNativeNumber, action, action|ptrace.ForeignABIMessage); err != nil {
+	if err := sandbox.FilterSystemCalls(numbers, lastNativeNumber, action, action|ptrace.ForeignABIMessage, listCallConditions(request)...); err != nil {
 		return err
 	}
 	err = syscall.Exec(request.ProgramPath, request.Arguments, program.Environ())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -100,8 +101,11 @@ func setInitialVariables(taskID int, variables []string) error {
 	return errors.Join(err, encodeErr, ptrace.WriteMemory(taskID, *stackPointer, data), unix.PtraceSetRegs(taskID, &registers))
 }
 
-// handleLibraryNotice interprets the paths that the sources in preload/ try to remove.
+// handleLibraryNotice interprets the paths that the sources in preload/ and sitecustomize.py try to remove.
 func (c *call) handleLibraryNotice(absolutePath string) {
+	if address, isStack := strings.CutPrefix(absolutePath, "/crashcut/python-stack/"); isStack {
+		c.task.pythonStack, _ = strconv.ParseUint(address, 10, 64) // An invalid number leaves the task without one.
+	}
 	switch p := c.task.process; absolutePath {
 	case "/crashcut/barrier": // This precedes and follows a barrier of all ranks.
 		c.summary.IsBarrierCaller[p.name] = c.task.name == p.name && (p.barrierPhase == 0 || c.summary.IsBarrierCaller[p.name])

@@ -33,6 +33,8 @@ type matcher struct {
 	baselinePaths map[string]string
 	// isReserved holds the indexes of the reads that match only a call of their own task.
 	isReserved map[int]bool
+	// ignoresReaders matches the reads of a path in their order, whichever tasks make them.
+	ignoresReaders bool
 	// outputEnds holds, for each step, the number of bytes that its task has then printed.
 	outputEnds []int64
 	// previousEndTimes holds, for each step, the EndTime of the previous one of its task, or 0.
@@ -43,10 +45,10 @@ func newMatcher(baseline []Step, plan Plan) *matcher {
 	m := &matcher{
 		baseline: baseline, isMatched: make([]bool, len(baseline)),
 		queues: map[stepKey][]int{}, taskQueues: map[string][]int{}, hasPath: map[string]bool{},
-		baselinePaths: map[string]string{}, isReserved: map[int]bool{},
+		baselinePaths: map[string]string{}, isReserved: map[int]bool{}, ignoresReaders: plan.IsBrief,
 	}
 	for _, index := range plan.StepIndexes {
-		m.isReserved[index] = baseline[index].IsRead() && !plan.IsUnowned[index]
+		m.isReserved[index] = baseline[index].IsRead() && !plan.IsUnowned[index] && !plan.IsBrief
 	}
 	outputLengths, endTimes := map[string]int64{}, map[string]time.Duration{}
 	for index, step := range baseline {
@@ -78,7 +80,7 @@ func (m *matcher) matchStep(step Step) int {
 		step.Path = baselinePath
 	}
 	for _, key := range step.listKeys() {
-		if key.path == "" && (m.hasPath[step.Path] || step.Op == StartOp) {
+		if key.path == "" && (m.hasPath[step.Path] || step.Op == StartOp) || key.task != "" && step.ReadName != "" && m.ignoresReaders {
 			continue
 		}
 		m.queues[key] = m.trimQueue(m.queues[key])
@@ -133,6 +135,9 @@ func (m *matcher) measureStartGap(heldIndex int) (time.Duration, bool) {
 	}
 	return 0, false
 }
+
+// GetParentTask returns the Step.Task that has created task, or "" for the first one.
+func GetParentTask(task string) string { return task[:max(strings.LastIndexByte(task, '.'), 0)] }
 
 // DescendsFrom reports whether s belongs to task, or to one that task has created directly or indirectly.
 func (s Step) DescendsFrom(task string) bool { return strings.HasPrefix(s.Task+".", task+".") }

@@ -15,7 +15,11 @@ import (
 // addNameEvent records an event that changes the name of target. Its File is the inode that has the name afterwards.
 func (c *call) addNameEvent(target operand, event trace.Event) {
 	event.Process, event.Path = target.Server, target.Path
-	c.addRecord(EventRecord, readLinkStatus(target.absolutePath).getKey(), event)
+	status := readLinkStatus(target.absolutePath)
+	if bit := DescribeSpecialMode(status.Mode); bit != "" {
+		c.rejectUnmodelled(bit, target)
+	}
+	c.addRecord(EventRecord, status.getKey(), event)
 }
 
 // declareNameEvent makes c a step that records event, if target is traced.
@@ -36,6 +40,9 @@ func (c *call) getOpenFlags(a argument) uint64 {
 	}
 }
 
+// fuseDevice is that of /dev/fuse, which every mount of a FUSE file system needs.
+var fuseDevice = unix.Mkdev(10, 229)
+
 func decodeOpen(a argument) func(*call) {
 	return func(c *call) {
 		flags := c.getOpenFlags(a)
@@ -47,6 +54,10 @@ func decodeOpen(a argument) func(*call) {
 		case c.Rerun != nil && target.getType() == unix.S_IFIFO && isReadOnly(target.absolutePath):
 			c.rejectCall("the FIFO %s is outside the sandbox", target.absolutePath)
 			c.denyCall(unix.EACCES)
+		case target.getType() == unix.S_IFCHR && target.Rdev == fuseDevice:
+			// The tracer would wait in its lookups for the server that it has stopped.
+			c.rejectCall("a FUSE file system cannot be mounted or served inside a trace; mount it before crashcut starts")
+			c.denyCall(unix.EPERM)
 		case c.isStaleCopy[target.getKey()]:
 			c.rejectCall("the sandbox has %s and its former name on different mounts", target.absolutePath)
 		case !canChange:

@@ -19,7 +19,7 @@ func decodeLookup(a argument) func(*call) {
 	return func(c *call) { c.declareRead(a) }
 }
 
-// declareRead sets c.readOperand, if a names a traced file that another task could change. A read changes nothing, so one
+// declareRead sets c.readOperand, if a names a traced file, by any of its hard links, that another task could change. A read changes nothing, so one
 // of a process that is not dumpable is no error.
 func (c *call) declareRead(a argument) {
 	if len(c.tasks) == 1 {
@@ -27,7 +27,7 @@ func (c *call) declareRead(a argument) {
 	}
 	c.ignoresAccessErrors = true
 	target := c.findOperand(a)
-	if c.ignoresAccessErrors = false; target.isTraced() {
+	if c.ignoresAccessErrors = false; target.isTraced() || target.Nlink > 1 && c.isInitialFile[target.getKey()] {
 		c.readOperand = &target
 	}
 }
@@ -43,5 +43,5 @@ func (t *tracer) admitRead(c *call) bool {
 	}
 	t.summary.Steps = append(t.summary.Steps, step)
 	// The end of the hold resumes the task, and does not await its result.
-	return t.Rerun == nil || c.handleResult != nil || t.holder.admitCall(&call{tracer: t, task: c.task, step: step})
+	return t.Rerun == nil || c.handleResult != nil || t.admitCall(&call{tracer: t, task: c.task, step: step})
 }

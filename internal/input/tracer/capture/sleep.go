@@ -24,12 +24,12 @@ const (
 
 // decodeSleep notes a sleep. Under Plan.SkipsSleeps it skips one that begins during a hold, and lets the next hold end any other.
 func decodeSleep(c *call) {
-	var arguments [5]uint64
-	for index := range arguments {
-		arguments[index] = c.getArgument(index)
+	sleep := blockedCall{number: int(ptrace.GetCallNumber(&c.registers))}
+	for index := range sleep.arguments {
+		sleep.arguments[index] = c.getArgument(index)
 	}
 	h := &c.holder
-	duration := c.task.getSleepDuration(int(ptrace.GetCallNumber(&c.registers)), arguments)
+	duration := c.task.getSleepDuration(sleep)
 	if !h.canSkipSleep(duration) {
 		return
 	}
@@ -74,19 +74,26 @@ func (h *holder) interruptSleeps(tasks map[int]*task) {
 	}
 }
 
-// getSleepDuration returns 0 unless the system call of t with number and the arguments a only sleeps.
-func (t *task) getSleepDuration(number int, a [5]uint64) time.Duration {
-	switch {
-	case number == unix.SYS_NANOSLEEP:
+// isSleep reports whether only a signal can end c before its time.
+func (c blockedCall) isSleep() bool {
+	isSelect := c.number == selectCall || c.number == unix.SYS_PSELECT6
+	return c.number == unix.SYS_NANOSLEEP || c.number == unix.SYS_CLOCK_NANOSLEEP || isSelect && int32(c.arguments[0]) == 0
+}
+
+// getSleepDuration returns 0 unless c, a call of t, is a sleep.
+func (t *task) getSleepDuration(c blockedCall) time.Duration {
+	switch a := c.arguments; {
+	case !c.isSleep():
+		return 0
+	case c.number == unix.SYS_NANOSLEEP:
 		return t.readDuration(a[0], time.Nanosecond)
-	case number == unix.SYS_CLOCK_NANOSLEEP && a[1]&unix.TIMER_ABSTIME != 0:
+	case c.number == unix.SYS_CLOCK_NANOSLEEP && a[1]&unix.TIMER_ABSTIME != 0:
 		return t.readTimeUntil(a[2], int32(a[0]))
-	case number == unix.SYS_CLOCK_NANOSLEEP:
+	case c.number == unix.SYS_CLOCK_NANOSLEEP:
 		return t.readDuration(a[2], time.Nanosecond)
-	case number == selectCall && int32(a[0]) == 0:
+	case c.number == selectCall:
 		return t.readDuration(a[4], time.Microsecond)
-	case number == unix.SYS_PSELECT6 && int32(a[0]) == 0:
+	default:
 		return t.readDuration(a[4], time.Nanosecond)
 	}
-	return 0
 }

@@ -5,12 +5,15 @@ package capture
 import (
 	"cmp"
 	"debug/elf"
+	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/frame"
 	"github.com/prometheus/procfs"
 
 	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/model/trace"
 )
 
 // module holds the unwind tables of an ELF file. They are empty if the file cannot be read, which ends a stack there.
@@ -63,6 +66,26 @@ func (m *module) findSymbol(address uint64) string {
 		return ""
 	}
 	return m.functions[index].Name
+}
+
+// readPythonStack returns the frames at c.task.pythonStack. sitecustomize.py defines their layout.
+func (c *call) readPythonStack() (frames []trace.Site) {
+	const frameCount, frameSize, wordSize = 32, 256, 8
+	if c.task.pythonStack == 0 {
+		return nil
+	}
+	data := c.readMemory(c.task.pythonStack, frameCount*frameSize+wordSize)
+	if len(data) < frameCount*frameSize+wordSize {
+		return nil
+	}
+	depth := binary.NativeEndian.Uint64(data[frameCount*frameSize:])
+	for index := range min(depth, frameCount) {
+		entry := data[(depth-1-index)%frameCount*frameSize:][:frameSize]
+		if fields := strings.Split(strings.ToValidUTF8(string(entry[wordSize:]), "?"), "\x00"); len(fields) > 1 {
+			frames = append(frames, trace.Site{File: fields[0], Function: fields[1], Line: int(binary.NativeEndian.Uint64(entry))})
+		}
+	}
+	return frames
 }
 
 // unwindStack returns the frames of the caller, as far as the call frame information of their modules leads.

@@ -21,7 +21,7 @@ func (t *tracer) startTask(current *task) {
 	}}
 	current.startIndexes = append(current.startIndexes, len(t.summary.Steps))
 	t.summary.Steps = append(t.summary.Steps, c.step)
-	if t.Rerun == nil || t.holder.admitCall(c) {
+	if t.Rerun == nil || t.admitCall(c) {
 		resumeTask(current)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lakemoor.example/crashcut/internal/base/ptrace"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -28,11 +29,12 @@ func decodeFileSync(op trace.Op) func(*call) {
 // directory stands for a disk. Any other descriptor syncs the servers whose directories are on its file system.
 func decodeSyncfs(c *call) {
 	source := c.findOperand(firstDescriptor)
+	sourcePath := ptrace.GetDescriptorPath(c.task.id, int32(c.getArgument(0)))
 	ownServer := c.FindRoot(source.absolutePath).Server
 	var targets []operand
 	for _, root := range c.Roots {
 		target := c.resolvePath(unix.AT_FDCWD, root, false)
-		sharesDevice := ownServer == Untraced && c.getOriginalDevice(source) == c.getOriginalDevice(target)
+		sharesDevice := ownServer == Untraced && c.getOriginalDevice(source, sourcePath) == c.getOriginalDevice(target, root)
 		if c.name == "sync" || target.Server == ownServer || sharesDevice {
 			targets = append(targets, target)
 		}
@@ -46,14 +48,15 @@ func decodeSyncfs(c *call) {
 	}
 }
 
-// getOriginalDevice returns the device that target has in the baseline.
-func (t *tracer) getOriginalDevice(target operand) uint64 {
+// getOriginalDevice returns the result of ReadFileSystemDevice that target, which is at filePath, has in the baseline.
+func (t *tracer) getOriginalDevice(target operand, filePath string) uint64 {
 	for ancestor := target.absolutePath; t.Rerun != nil && len(ancestor) > 1; ancestor = path.Dir(ancestor) {
 		if device, isPrivate := t.Rerun.Devices[ancestor]; isPrivate {
 			return device
 		}
 	}
-	return target.Dev
+	device, _ := ReadFileSystemDevice(filePath) // The task's call fails likewise.
+	return device
 }
 
 // decodeMsync handles msync. Linux syncs only a shared mapping of a descriptor that is open for writing.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/ptrace"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
@@ -35,7 +36,7 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_DUP3] = callType{"dup3", decodeClose(1)}
 	}
 	if request.Rerun != nil {
-		callTypes[unix.SYS_CONNECT] = callType{"connect", decodeDestination(1)}
+		callTypes[unix.SYS_CONNECT] = callType{"connect", decodeConnect}
 		callTypes[unix.SYS_SENDTO] = callType{"sendto", decodeDestination(4)}
 		callTypes[unix.SYS_SENDMSG] = callType{"sendmsg", decodeMessages}
 		callTypes[unix.SYS_SENDMMSG] = callType{"sendmmsg", decodeMessages}
@@ -44,6 +45,24 @@ func listCallTypes(request Request) map[uint64]callType {
 		callTypes[unix.SYS_PSELECT6] = callType{"pselect6", decodeSleep}
 	}
 	return callTypes
+}
+
+// listCallConditions returns the arguments without which the decoder of a frequent call does nothing, so that it needs no stop.
+func listCallConditions(request Request) []sandbox.CallCondition {
+	const ioctlWriteBit = 1 << 30
+	conditions := []sandbox.CallCondition{
+		{Number: unix.SYS_LSEEK, ArgumentIndex: 2, Mask: ^uint32(unix.SEEK_SET | unix.SEEK_CUR), HasBit: true},
+		{Number: unix.SYS_IOCTL, ArgumentIndex: 1, Mask: ioctlWriteBit, HasBit: true},
+		{Number: unix.SYS_MMAP, ArgumentIndex: 3, Mask: unix.MAP_ANONYMOUS},
+		{Number: unix.SYS_MPROTECT, ArgumentIndex: 2, Mask: unix.PROT_WRITE, HasBit: true},
+	}
+	if request.Rerun != nil {
+		const untracedSleepFlag = 1 << 30 // See preload/mpi_sends.c.
+		conditions = append(conditions,
+			sandbox.CallCondition{Number: unix.SYS_SENDTO, ArgumentIndex: 5, Mask: ^uint32(0), HasBit: true},
+			sandbox.CallCondition{Number: unix.SYS_CLOCK_NANOSLEEP, ArgumentIndex: 1, Mask: untracedSleepFlag})
+	}
+	return conditions
 }
 
 var commonCallTypes = map[uint64]callType{
@@ -122,9 +141,9 @@ var commonCallTypes = map[uint64]callType{
 	unix.SYS_MOVE_MOUNT: {"move_mount", decodeMountChange},
 	unix.SYS_SETNS:      {"setns", decodeSetns},
 
-	unix.SYS_FCHMOD:    {"fchmod", decodeMetadataChange(firstDescriptor)},
-	unix.SYS_FCHMODAT:  {"fchmodat", decodeMetadataChange(followedPathAt)},
-	unix.SYS_FCHMODAT2: {"fchmodat2", decodeMetadataChange(followedPathAt)},
+	unix.SYS_FCHMOD:    {"fchmod", decodeModeChange(firstDescriptor)},
+	unix.SYS_FCHMODAT:  {"fchmodat", decodeModeChange(followedPathAt)},
+	unix.SYS_FCHMODAT2: {"fchmodat2", decodeModeChange(followedPathAt)},
 	unix.SYS_UTIMENSAT: {"utimensat", decodeMetadataChange(followedPathAt)},
 }
 

@@ -6,7 +6,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 )
 
-const pauseCall, vforkCall = unix.SYS_PAUSE, unix.SYS_VFORK
+const pauseCall, vforkCall, openCall = unix.SYS_PAUSE, unix.SYS_VFORK, unix.SYS_OPEN
 
 const pollCall, selectCall, epollWaitCall = unix.SYS_POLL, unix.SYS_SELECT, unix.SYS_EPOLL_WAIT
 
@@ -29,7 +29,7 @@ func listLegacyCallTypes(request Request) map[uint64]callType {
 		unix.SYS_LINK:      {"link", decodeNewName(trace.Link, firstPath, secondPath, noArgument)},
 		unix.SYS_RENAME:    {"rename", decodeNewName(trace.Rename, firstPath, secondPath, noArgument)},
 		unix.SYS_MKNOD:     {"mknod", decodeMknod(firstPath)},
-		unix.SYS_CHMOD:     {"chmod", decodeMetadataChange(followedPath)},
+		unix.SYS_CHMOD:     {"chmod", decodeModeChange(followedPath)},
 		unix.SYS_UTIME:     {"utime", decodeMetadataChange(followedPath)},
 		unix.SYS_UTIMES:    {"utimes", decodeMetadataChange(followedPath)},
 		unix.SYS_FUTIMESAT: {"futimesat", decodeMetadataChange(followedPathAt)},

@@ -3,7 +3,7 @@ package capture
 import "golang.org/x/sys/unix"
 
 // This architecture has no system call with these numbers.
-const pauseCall, vforkCall = -2, -3
+const pauseCall, vforkCall, openCall = -2, -3, -7
 
 // listLegacyCallTypes returns the part of listCallTypes that newer architectures lack.
 func listLegacyCallTypes(Request) map[uint64]callType { return nil }

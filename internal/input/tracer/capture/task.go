@@ -5,11 +5,6 @@ package capture
 import (
 	"fmt"
 	"os"
-	"strings"
-
-	"golang.org/x/sys/unix"
-
-	"lakemoor.example/crashcut/internal/base/ptrace"
 )
 
 // process is a thread group.
@@ -46,21 +41,13 @@ type task struct {
 	nextProgram string
 	// pendingCall is the call whose return the tracer awaits, or nil.
 	pendingCall *call
+	// pythonStack is 0, or the address of the frames that sitecustomize.py maintains for the thread.
+	pythonStack uint64
+	// interruptedCall is the call at the task's last stop for a signal.
+	interruptedCall blockedCall
+	// isHeldTogether is whether the task's start is among holder.furtherStarts.
+	isHeldTogether bool
 }
-
-// taskState orders the states of a task by how certain it is that the task cannot continue.
-type taskState int
-
-const (
-	// runnableState includes each wait that has a timeout, or that the kernel or an untraced process may end.
-	runnableState taskState = iota
-	// lockedState is a wait for a futex or a file lock.
-	lockedState
-	// awaitingState is a wait for a child, a signal or a pipe between traced processes.
-	awaitingState
-)
-
-const futexCommandMask, futexWait, futexWaitBitset = 0x7f, 0, 9
 
 // readTaskFile returns "" if the task has ended.
 func readTaskFile(taskID int, name string) string {
@@ -74,37 +61,11 @@ func readTimesliceCount(taskID int) (count int64) {
 	return count
 }
 
-// readState takes the files that untraced processes may use.
-func (t *task) readState(isInherited map[FileKey]bool) taskState {
-	var number int
-	var first, second, third, fourth uint64
-	_, err := fmt.Sscan(readTaskFile(t.id, "syscall"), &number, &first, &second, &third, &fourth)
-	if err != nil || t.process == nil || t.process.hasTimer {
+func (t *tracer) readState(current *task) taskState {
+	if current.process == nil || current.process.hasTimer {
 		return runnableState
 	}
-	state, expectedLetter := runnableState, "S"
-	switch number {
-	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, pauseCall:
-		state = awaitingState
-	case vforkCall, unix.SYS_CLONE, unix.SYS_CLONE3:
-		state, expectedLetter = awaitingState, "D"
-	case unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV:
-		linkPath := ptrace.GetDescriptorPath(t.id, int32(first))
-		// Any process can open a FIFO with a name.
-		if target, _ := os.Readlink(linkPath); strings.HasPrefix(target, "pipe:") && !isInherited[readStatus(linkPath).getKey()] {
-			state = awaitingState
-		}
-	case unix.SYS_FUTEX:
-		if command := second & futexCommandMask; fourth == 0 && (command == futexWait || command == futexWaitBitset) {
-			state = lockedState
-		}
-	case unix.SYS_FLOCK, unix.SYS_FCNTL:
-		state = lockedState
-	}
-	if state == runnableState || !strings.Contains(readTaskFile(t.id, "status"), "\nState:\t"+expectedLetter) {
-		return runnableState
-	}
-	return state
+	return t.readWait(current).state
 }
 
 // sampleOtherTasks returns the lowest state of the tasks other than caller. Two samples without a timeslice between
@@ -113,14 +74,18 @@ func (t *tracer) sampleOtherTasks(caller *task) taskState {
 	if len(t.tasks) > 1 && len(caller.process.listTimerDelays()) > 0 {
 		return runnableState
 	}
+	if last := t.lastRunnable; last != nil && last != caller && t.tasks[last.id] == last && !last.isHeldTogether && t.readState(last) == runnableState {
+		return runnableState
+	}
 	state := awaitingState
 	var timesliceCounts [2]int64
 	for index := range timesliceCounts {
 		for _, other := range t.tasks {
-			if other == caller {
+			if other == caller || other.isHeldTogether {
 				continue
 			}
-			if state = min(state, other.readState(t.isInherited)); state == runnableState {
+			if state = min(state, t.readState(other)); state == runnableState {
+				t.lastRunnable = other
 				return state
 			}
 			timesliceCounts[index] += readTimesliceCount(other.id)

@@ -41,6 +41,8 @@ type tracer struct {
 	activeCall  *call
 	queuedCalls []*call
 	holder      holder
+	// lastRunnable is nil, or the task that has ended the latest sample. It most likely ends the next one too.
+	lastRunnable *task
 
 	encoder *gob.Encoder
 	// dataWriter receives the data of each write before its record, whose Event has the Length instead.
@@ -55,6 +57,8 @@ type tracer struct {
 	input, output FileKey
 	// isInherited holds the files that the tracer has inherited, whose other users are not traced.
 	isInherited map[FileKey]bool
+	// isInitialFile holds the regular files that the traced directories start with. No other can have a name outside them.
+	isInitialFile map[FileKey]bool
 	// inheritedStreams is empty in a rerun.
 	inheritedStreams map[FileKey]int
 	// isEmulatedLink holds the files that stand for one inode, because emulateNewName has copied it.
@@ -68,6 +72,8 @@ type tracer struct {
 	hasSharedMapping bool
 	mappedFiles      []*mappedFile
 	modules          map[string]*module
+	// hasNetworkConnection is set once any task of a rerun has connected a socket to an IP address.
+	hasNetworkConnection bool
 }
 
 // runTracer traces the program of request, and writes the log to directory.
@@ -85,7 +91,7 @@ func runTracer(request Request, directory string) error {
 		Request: request, callTypes: listCallTypes(request), encoder: gob.NewEncoder(writer),
 		input: readStatus("/proc/self/fd/0").getKey(), output: readStatus("/proc/self/fd/1").getKey(),
 		isRankOutput: map[FileKey]bool{}, modules: map[string]*module{}, dataWriter: bufio.NewWriter(dataFile),
-		isEmulatedLink: map[FileKey]bool{}, isStaleCopy: map[FileKey]bool{},
+		isEmulatedLink: map[FileKey]bool{}, isStaleCopy: map[FileKey]bool{}, isInitialFile: map[FileKey]bool{},
 	}
 	if err := t.prepareFiles(directory); err != nil {
 		return err
@@ -148,7 +154,9 @@ func (t *tracer) prepareFiles(directory string) error {
 	}
 	return t.WalkFiles(func(absolutePath string, location Location) error {
 		event := trace.Event{Process: location.Server, Path: location.Path}
-		t.writeRecord(Record{Kind: InitialRecord, Event: event, File: readLinkStatus(absolutePath).getKey()})
+		status := readLinkStatus(absolutePath)
+		t.isInitialFile[status.getKey()] = status.getType() == unix.S_IFREG
+		t.writeRecord(Record{Kind: InitialRecord, Event: event, File: status.getKey()})
 		return nil
 	})
 }
@@ -182,7 +190,7 @@ func (t *tracer) serveEvents() error {
 				held.startRecordCount = t.recordCount
 			}
 			if len(t.queuedCalls) == 0 {
-				t.updateHold(pollPeriod == maxPollPeriod)
+				t.updateHold(pollPeriod > 2*minPollPeriod)
 			}
 		}
 		t.startQueuedCall()
@@ -250,6 +258,7 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 		current.isSuspended = true
 		_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_LISTEN, uintptr(current.id), 0, 0, 0, 0)
 	case cause == unix.PTRACE_EVENT_STOP:
+		current.saveInterruptedCall()
 		resumeTask(current)
 	case cause != 0:
 		if id, err := unix.PtraceGetEventMsg(current.id); err == nil && cause == unix.PTRACE_EVENT_EXEC {
@@ -262,6 +271,7 @@ func (t *tracer) handleEvent(current *task, status unix.WaitStatus) {
 		}
 		resumeTask(current)
 	default:
+		current.saveInterruptedCall()
 		_ = ptrace.ContinueTask(current.id, int(status.StopSignal()))
 	}
 }
@@ -277,6 +287,7 @@ func (t *tracer) addChild(parent *task, childID int, blocksParent bool) {
 	child.name, child.process = fmt.Sprint(parent.name, ".", parent.childCount), parent.process
 	if unix.Access(fmt.Sprint(ptrace.GetTaskDirectory(parent.id), "/task/", childID), unix.F_OK) != nil {
 		child.process = &process{name: child.name, program: parent.process.program, parent: parent.process}
+		child.pythonStack = parent.pythonStack
 	}
 	if child.hasStopped {
 		t.startTask(child)
@@ -297,6 +308,7 @@ func (t *tracer) handleExit(current *task) {
 func (t *tracer) replaceProgram(leader, caller *task) {
 	p := leader.process
 	leader.blocksParent = false
+	leader.pythonStack = 0
 	if launcherPattern.MatchString(p.program) && !launcherPattern.MatchString(caller.nextProgram) {
 		t.summary.HasRanks = true
 		t.isRankOutput[readStatus(ptrace.GetDescriptorPath(leader.id, 1)).getKey()] = true
@@ -319,6 +331,7 @@ func (t *tracer) discardCalls(ended *task) {
 	if t.queuedCalls, ended.pendingCall = slices.DeleteFunc(t.queuedCalls, isDiscarded), nil; isDiscarded(t.activeCall) {
 		t.activeCall = nil
 	}
+	t.holder.furtherStarts = slices.DeleteFunc(t.holder.furtherStarts, func(start heldStart) bool { return start.task == ended })
 	if isDiscarded(t.holder.heldCall) {
 		t.recordHold(true)
 		t.holder.endHold()
@@ -341,7 +354,7 @@ func (t *tracer) beginCall(current *task) {
 		if c.readOperand == nil || t.admitRead(c) {
 			c.executeCall()
 		}
-	} else if t.Rerun == nil || t.holder.admitCall(c) {
+	} else if t.Rerun == nil || t.admitCall(c) {
 		c.isDelayed, t.queuedCalls = t.activeCall != nil, append(t.queuedCalls, c)
 	}
 }

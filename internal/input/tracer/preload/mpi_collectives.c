@@ -124,7 +124,7 @@ static int exchange_blocks(struct collective *call, struct blocks sent, struct b
 		if (transfer != own && result == 0) detach_operation(request, transfer);
 	}
 	if (call->request != NULL || result != 0) return result; // The program completes the request, so own is never freed.
-	result = CALL(Wait, &own_request, (mpi_status){0});
+	result = await_request((word)&own_request, (word)(mpi_status){0});
 	free(own);
 	return result;
 }
@@ -168,7 +168,7 @@ static int reduce_to_root(struct collective *call, word sent, word received, int
 	if (count == 0) return complete_locally(call);
 	if (call->rank == root) {
 		int result = CALL(Ireduce, sent, received, count, type, operation, root, call->communicator, call->request ?: &request);
-		return result != 0 || call->request != NULL ? result : CALL(Wait, &request, (mpi_status){0});
+		return result != 0 || call->request != NULL ? result : await_request((word)&request, (word)(mpi_status){0});
 	}
 	void *memory = allocate_elements(1, count, type, &copy);
 	int result = copy_elements(sent, copy, count, type) ?: CALL(Ireduce, copy, 0, count, type, operation, root, call->communicator, &request);
@@ -197,7 +197,7 @@ static int reduce_to_each_rank(struct collective *call, word sent, word received
 		if (rank != call->rank && result == 0) detach_operation(request, operands[rank]);
 	}
 	if (call->request != NULL || result != 0) return result; // As in exchange_blocks, the own operands are never freed.
-	result = CALL(Wait, &own_request, (mpi_status){0});
+	result = await_request((word)&own_request, (word)(mpi_status){0});
 	free(operands[call->rank]);
 	return result;
 }
@@ -258,7 +258,8 @@ static int run_barrier(word communicator) {
 	int relation = UNEQUAL;
 	if (world_communicator != 0 && !is_spawned) CALL(Comm_compare, communicator, world_communicator, &relation);
 	if (relation != UNEQUAL) rmdir("/crashcut/barrier");
-	int result = CALL(Barrier, communicator);
+	word request = 0;
+	int result = CALL(Ibarrier, communicator, &request) ?: await_request((word)&request, (word)(mpi_status){0});
 	if (relation != UNEQUAL) rmdir("/crashcut/barrier");
 	return result;
 }

@@ -25,6 +25,12 @@ static void detach_operation(word request, void *buffer) {
 	push_operation(operation);
 }
 
+// Sleeps without a stop in the tracer, whose filter exempts a flag that the kernel ignores.
+static void sleep_untraced(long microseconds) {
+	enum { UNTRACED_FLAG = 1 << 30 };
+	clock_nanosleep(CLOCK_MONOTONIC, UNTRACED_FLAG, &(struct timespec){0, microseconds * 1000}, NULL);
+}
+
 static void *run_progress_loop(void *unused) {
 	enum { POLL_MICROSECONDS = 1000 };
 	while (!__atomic_load_n(&is_finalizing, __ATOMIC_ACQUIRE) || __atomic_load_n(&new_operations, __ATOMIC_ACQUIRE) != NULL) {
@@ -42,10 +48,31 @@ static void *run_progress_loop(void *unused) {
 				push_operation(operation);
 			}
 		}
-		usleep(POLL_MICROSECONDS);
+		sleep_untraced(POLL_MICROSECONDS);
 	}
 	return unused;
 }
+
+// Separates two tests of a wait. A rank that spins beside a held call would only take the cores of other reruns.
+static void pause_wait(long *test_count) {
+	enum { SPIN_COUNT = 256, STEP_MICROSECONDS = 10, MAX_MICROSECONDS = 2000 };
+	long microseconds = (++*test_count - SPIN_COUNT) * STEP_MICROSECONDS;
+	if (microseconds > 0) sleep_untraced(microseconds < MAX_MICROSECONDS ? microseconds : MAX_MICROSECONDS);
+}
+
+// Returns the result of TEST, a call that sets is_complete, once that holds or the call fails.
+#define AWAIT(TEST)                                                                              \
+	({                                                                                           \
+		int is_complete, error;                                                                  \
+		for (long test_count = 0; (error = (TEST)) == 0 && !is_complete;) pause_wait(&test_count); \
+		error;                                                                                   \
+	})
+
+static int await_request(word request, word status) { return AWAIT(CALL(Test, request, &is_complete, status)); }
+
+WRAP(Wait, return await_request(a, b))
+WRAP(Waitall, return AWAIT(CALL(Testall, a, b, &is_complete, c)))
+WRAP(Recv, word request = 0; return CALL(Irecv, a, b, c, d, e, f, &request) ?: await_request((word)&request, g))
 
 static int initialize_library(word argument_count, word arguments, int *provided_level) {
 	enum { THREAD_MULTIPLE = 3 };

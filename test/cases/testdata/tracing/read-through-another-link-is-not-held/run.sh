@@ -1,5 +1,4 @@
 #!/bin/bash
 # The case unawaited-read-is-not-held, with a read through another hard link.
 # requires: python3
-# known-bug
 SCENARIOS=link exec "$(dirname "$(realpath "$0")")/../unawaited-read-is-not-held/run.sh"

@@ -1,7 +1,7 @@
 #!/bin/bash
-# A program that reports success after 100,000 polls, whether or not its thread has saved, must fail.
+# A program that reports success after 100 polls, whether or not its thread has saved, must fail. 100,000 polls take over an hour,
+# which is outside the bound, and the report must say so.
 # requires: python3
-# known-bug
 checker=$(realpath "$(dirname "$0")/../check.sh") && work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 # check_program WAIT
@@ -19,5 +19,5 @@ print('saved')" </dev/null || exit 2
 poll='start_thread(save_file); any(time.sleep(0.05) or is_done.is_set() for _ in range'
 check_program "$poll(100))"
 [ $? = 1 ] || exit 2
-check_program "$poll(100000))"
-[ $? = 1 ]
+check_program "$poll(100000))" >report.txt
+grep '^BOUNDED.* hold time of 100ms' report.txt && grep 'raise --hold-time' report.txt
