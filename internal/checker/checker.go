@@ -52,18 +52,20 @@ const (
 // maxMessageLength bounds the end of a checker's output that a failure keeps.
 const maxMessageLength = 1000
 
-// checkerEnvironment keeps numerical libraries from starting a spinning thread per core, and Python from writing files
-// when it imports a module. Either would prevent a fork. LeakSanitizer cannot run under ptrace.
-var checkerEnvironment = []string{
-	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1", "PYTHONDONTWRITEBYTECODE=1", "LSAN_OPTIONS=detect_leaks=0",
+// checkerEnvironment keeps Python from writing files when it imports a module, which would prevent a fork. LeakSanitizer cannot run under
+// ptrace. sandbox.IsOwnVariable holds for both. Numerical libraries start no threads by default, because the checker has one core.
+var checkerEnvironment = []string{"PYTHONDONTWRITEBYTECODE=1", "LSAN_OPTIONS=detect_leaks=0"}
+
+// Launcher starts checkers. job.Environment and sandbox.Launcher implement it.
+type Launcher interface {
+	protocol.Launcher
+	ListCheckerVariables() []string
 }
 
 // Runner runs one checker on one image after another. It is not safe for concurrent use.
 type Runner struct {
 	// Timeout limits each run.
 	Timeout time.Duration
-	// observationDeadline is zero, or the time after which observeStates begins no further run.
-	observationDeadline time.Time
 	// HasWidenedReads is observer.Run.HasWidenedReads for the last image. NeedsExactReads prevents it.
 	HasWidenedReads, NeedsExactReads bool
 	// IgnoresAccesses is that of observer.Request.
@@ -79,7 +81,7 @@ type Runner struct {
 	imageDirectory string
 	updater        image.Updater
 
-	launcher protocol.Launcher
+	launcher Launcher
 	server   *exec.Cmd
 	cancel   context.CancelFunc
 	requests io.WriteCloser
@@ -90,15 +92,10 @@ type Runner struct {
 	accesses     []image.Access
 	// isRequired is nil until rejectFailedSearches needs it.
 	isRequired map[observer.Search]bool
-	// missingVariables are the user's variables that the checker names, and the sandbox lacks. They are valid if hasSurroundings.
-	missingVariables []observer.Search
-	hasSurroundings  bool
-	// untestedVariables holds their names until rejectEffectiveVariables has run.
-	untestedVariables []string
-	// effectiveVariable is empty, or names a variable that the sandbox lacks, and whose value has changed what the checker does.
-	effectiveVariable string
-	// startCopy starts another runner of the checker, with further variables.
-	startCopy func(variables ...string) (*Runner, error)
+	// variables are the user's.
+	variables []string
+	// hasSurroundings is set by installSurroundings.
+	hasSurroundings bool
 	// isPython, newestTrials and finalFiles back needsTrial.
 	isPython     bool
 	newestTrials map[newestTrial]bool
@@ -122,18 +119,15 @@ type runResult struct {
 
 // Start returns a runner of the executable file content program, which starts anew in each run. Images are built at
 // imageDirectory, which must be writable by the launcher's commands, as its parent must be.
-func Start(ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string) (*Runner, error) {
+func Start(ctx context.Context, launcher Launcher, program []byte, imageDirectory string) (*Runner, error) {
 	return startServer(ctx, launcher, program, imageDirectory, observer.Request{HasExactBlocks: true})
 }
 
 func startServer(
-	ctx context.Context, launcher protocol.Launcher, program []byte, imageDirectory string, firstRequest observer.Request, variables ...string,
+	ctx context.Context, launcher Launcher, program []byte, imageDirectory string, firstRequest observer.Request,
 ) (_ *Runner, err error) {
 	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest, newestTrials: map[newestTrial]bool{}}
 	ctx, r.cancel = context.WithCancel(ctx)
-	r.startCopy = func(variables ...string) (*Runner, error) {
-		return startServer(ctx, launcher, program, r.imageDirectory+"-copy", observer.Request{HasExactBlocks: true}, variables...)
-	}
 	defer func() {
 		if err != nil {
 			r.Close()
@@ -166,7 +160,9 @@ func startServer(
 	}
 	server := launcher.NewCommand(ctx, command[0], command[1:]...)
 	sandbox.PermitStreamSockets(server) // Python's multiprocessing and MPI need them. The observer checks each connect.
-	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())}, variables)
+	server.Env = slices.Concat(server.Environ(), checkerEnvironment, []string{r.formatPythonPath(server.Environ())})
+	r.variables = launcher.ListCheckerVariables()
+	sandbox.AddVariables(server, r.variables)
 	server.Stderr, server.WaitDelay = &r.stderr, time.Second
 	requests, err := server.StdinPipe()
 	if err != nil {
@@ -207,9 +203,6 @@ func (r *Runner) judgeImage(img *image.Image, output []byte) (*task.Failure, err
 	if err == nil {
 		err = r.rejectFailedSearches(img, output, variation.first)
 	}
-	if err == nil {
-		err = r.rejectEffectiveVariables()
-	}
 	if err != nil || variation.first.Status == 0 {
 		return nil, err
 	}
@@ -234,7 +227,6 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	if err := cmp.Or(stopMonitor(), err); err != nil {
 		return result, err
 	}
-	result.FailedSearches = append(result.FailedSearches, r.missingVariables...)
 	r.localFiles = append(r.localFiles, result.LocalFiles...)
 	r.cpuTime = result.CPUTime
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
@@ -330,14 +322,14 @@ func (r *Runner) Close() (cpuSeconds float64) {
 }
 
 // Replay builds the image of the down-closed set crash at directory, and runs the trace's checker there.
-func Replay(ctx context.Context, launcher protocol.Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
+func Replay(ctx context.Context, launcher Launcher, g *persistence.Graph, crash persistence.Set, directory string) (protocol.ReplayResult, error) {
 	builder := image.NewBuilder(g)
 	return ReplayImage(ctx, launcher, Reference{g, builder.Build}, crash, builder.Build(crash), directory)
 }
 
 // ReplayImage is Replay for the given files of crash.
 func ReplayImage(
-	ctx context.Context, launcher protocol.Launcher, reference Reference, crash persistence.Set, files *image.Image, directory string,
+	ctx context.Context, launcher Launcher, reference Reference, crash persistence.Set, files *image.Image, directory string,
 ) (protocol.ReplayResult, error) {
 	g := reference.Graph
 	runner, err := Start(ctx, launcher, g.Trace.Checker, directory)

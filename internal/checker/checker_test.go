@@ -1,10 +1,8 @@
 package checker
 
 import (
-	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,12 +18,6 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-type testLauncher struct{ scratchDirectory string }
-
-func (l testLauncher) NewCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	return sandbox.NewUnconfinedCommand(ctx, l.scratchDirectory, path, arguments...)
-}
-
 // startRunner returns a runner of the shell script, and an image with the file /a.
 func startRunner(t testing.TB, script string) (*Runner, *image.Image) {
 	t.Helper()
@@ -35,7 +27,7 @@ func startRunner(t testing.TB, script string) (*Runner, *image.Image) {
 		t.Fatal(err)
 	}
 	directory := t.TempDir()
-	runner, err := Start(t.Context(), testLauncher{directory}, []byte("#!/bin/sh\n"+script), filepath.Join(directory, "image with spaces"))
+	runner, err := Start(t.Context(), sandbox.Launcher{ScratchDirectory: directory}, []byte("#!/bin/sh\n"+script), filepath.Join(directory, "image with spaces"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -89,6 +89,8 @@ func TestCheckerMayRemoveItsWorkingDirectory(t *testing.T) {
 // limitedLauncher starts its commands after "ulimit" with these arguments.
 type limitedLauncher string
 
+func (limitedLauncher) ListCheckerVariables() []string { return nil }
+
 func (l limitedLauncher) NewCommand(ctx context.Context, _ string, arguments ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, "sh", append([]string{"-c", "ulimit " + string(l) + `; exec "$0" "$@"`, os.Args[0]}, arguments...)...)
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"lakemoor.example/crashcut/internal/checker/observer"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
 )
 
@@ -34,7 +33,7 @@ var siteScript []byte
 
 // StartForking returns a runner for many runs, each a fork of the checker where that is possible. It requires
 // observer.IsSupported, and builds images below scratchDirectory.
-func StartForking(ctx context.Context, launcher protocol.Launcher, program []byte, scratchDirectory string) (*Runner, error) {
+func StartForking(ctx context.Context, launcher Launcher, program []byte, scratchDirectory string) (*Runner, error) {
 	request := observer.Request{AllowsFork: true}
 	return startServer(ctx, launcher, program, filepath.Join(scratchDirectory, "image"), request)
 }

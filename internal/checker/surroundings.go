@@ -13,21 +13,22 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/checker/observer"
+	"lakemoor.example/crashcut/internal/job"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // SurroundingsFile is the key in trace.Workload.Files of the result of DescribeSurroundings.
 const SurroundingsFile = ".crashcut-surroundings"
 
-// These precede the name of an environment variable in that list: one that the checker names and DescribeVariables could not
-// test, and one whose value changes what the checker does.
-const untestedPrefix, effectivePrefix = "$", "!"
+// variablePrefix precedes the name of an environment variable in that list. The traces of 387dcfa2 also have formerVariablePrefix.
+const variablePrefix, formerVariablePrefix = "$", "!"
 
 // generatedNamePattern matches the outputs of crashcut, and the metadata that Python reads in each directory of sys.path.
 var generatedNamePattern = regexp.MustCompile(`\.(trace|witness|egg-info|dist-info)$`)
 
 // DescribeSurroundings lists what the checker at checkerPath, whose content is program, would find if the user ran it, but
 // not in the sandbox: the names in its directory, and those that it mentions among the names in the ancestors of that, and in the
-// working directory. It has no contents.
+// working directory. It also has the user's variables that a script names. It has no contents or values, which may be secrets.
 func DescribeSurroundings(checkerPath string, program []byte) ([]byte, error) {
 	absolutePath, err := filepath.Abs(checkerPath)
 	if err != nil {
@@ -61,6 +62,11 @@ func DescribeSurroundings(checkerPath string, program []byte) ([]byte, error) {
 		}
 	}
 	addDirectory(observer.WorkingDirectoryLocation, ".")
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); !sandbox.IsOwnVariable(name) && readsVariable(program, name, value) {
+			entries = append(entries, variablePrefix+name)
+		}
+	}
 	if slices.Sort(entries); err != nil {
 		return nil, fmt.Errorf("list the files near the checker: %w", err)
 	}
@@ -74,19 +80,19 @@ func mentionsName(program []byte, fileName string) bool {
 }
 
 // readsVariable reports whether program is a script that refers to the variable name. A reference
-// whose default equals value does not count, and neither do the variables that the shell sets itself.
+// whose default equals value does not count.
 func readsVariable(program []byte, name, value string) bool {
-	if name == "PWD" || name == "_" || !bytes.HasPrefix(program, []byte("#!")) || !bytes.Contains(program, []byte(name)) {
+	if !bytes.HasPrefix(program, []byte("#!")) || !bytes.Contains(program, []byte(name)) {
 		return false
 	}
-	for _, format := range []string{"${%s:-%s}", "${%s-%s}", "${%s:=%s}", `.get("%s", "%s")`, ".get('%s', '%s')"} {
+	for _, format := range []string{"${%s:-%s}", `${%s:-"%s"}`, "${%s-%s}", "${%s:=%s}", `.get("%s", "%s")`, ".get('%s', '%s')"} {
 		program = bytes.ReplaceAll(program, fmt.Appendf(nil, format, name, value), nil)
 	}
 	isMatch, _ := regexp.Match(`[$"'{.]`+regexp.QuoteMeta(name)+`\b`, program) // A name that is no UTF-8 does not match.
 	return isMatch
 }
 
-// installSurroundings gives the observer the surroundings in the trace of r.Reference, once.
+// installSurroundings gives the observer the surroundings in the trace of r.Reference, once. It returns an error if one of their variables is unset.
 func (r *Runner) installSurroundings() error {
 	if r.hasSurroundings || r.Reference.Graph == nil {
 		return nil
@@ -97,13 +103,11 @@ func (r *Runner) installSurroundings() error {
 		return nil
 	}
 	for _, entry := range invocation.DecodeList(encoded) {
-		name, isEffective := strings.CutPrefix(entry, effectivePrefix)
-		if isEffective && (!hasVariable(r.server.Env, name) || hasVariable(checkerEnvironment, name)) {
-			r.effectiveVariable = name
-		}
-		if name, isUntested := strings.CutPrefix(entry, untestedPrefix); isUntested && !hasVariable(r.server.Env, name) {
-			r.missingVariables = append(r.missingVariables, observer.Search{Name: describeVariable(name)})
-			r.untestedVariables = append(r.untestedVariables, name)
+		name := strings.TrimLeft(entry, variablePrefix+formerVariablePrefix)
+		if name != entry && !hasVariable(r.variables, name) {
+			const format = "%w: it needs the variable %s, which was set at the time of the trace; " +
+				"export it for this command too, or set it in the checker if it looks like a credential"
+			return fmt.Errorf(format, job.ErrMissingProgram, name)
 		}
 	}
 	return r.directory.WriteFile(observer.SurroundingsPath, encoded, 0o400)

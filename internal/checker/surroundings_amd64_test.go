@@ -3,12 +3,13 @@ package checker
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/internal/base/invocation"
 	"lakemoor.example/crashcut/internal/checker/observer"
+	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
@@ -73,71 +74,62 @@ func TestSystemPathIsNoFileNearTheChecker(t *testing.T) {
 		map[string]map[string][]byte{program: {SurroundingsFile: invocation.EncodeList(entries)}})
 }
 
-func TestCheckerHasNoVerdictOnlyWithoutAVariableThatItNeeds(t *testing.T) {
-	testutil.SkipLongTest(t)
-	const readImage, needs = `; grep -q a "$1/disk/a"`, "missing: it needs "
+func TestCheckerHasNoVerdictWithoutAVariableThatItNamed(t *testing.T) {
+	t.Setenv("EXPECTED_TEXT", "a")
+	t.Setenv("OTHER_TEXT", "secret")
+	const needs = "missing: it needs the variable EXPECTED_TEXT"
 	expectedByProgram := map[string]string{
-		shell + `grep -qx "$EXPECTED_TEXT" "$1/disk/a"`:                                                               needs + "the variable EXPECTED_TEXT",
-		shell + `for f in $EXPECTED_TEXT; do test -s "$1/disk/$f" || exit; done`:                                      needs + "the variable EXPECTED_TEXT",
-		shell + `test -z "$EXPECTED_TEXT" || grep -q a "$1/disk/a"; true`:                                             needs + "the variable EXPECTED_TEXT",
-		python + "sys.exit(int(os.environ.get('EXPECTED_TEXT', 0)))":                                                  needs + "the variable EXPECTED_TEXT",
-		shell + `echo "$EXPECTED_TEXT"; test ! -s "$2" || exit 3` + readImage:                                         "status 3",
-		shell + `test -z "$EXPECTED_TEXT" || set -x` + readImage:                                                      "pass",
-		shell + `mkdir -p "$TMPDIR/$EXPECTED_TEXT"; echo >>"$TMPDIR/log$EXPECTED_TEXT"` + readImage:                   "pass",
-		shell + `echo "$EXPECTED_TEXT"; cp "$1/disk/a" "$(mktemp -p "$1/disk")"`:                                      "pass",
-		shell + `echo "$EXPECTED_TEXT"; t=$(mktemp -d -p "$1/disk"); cp "$1/disk/a" "$t/$$"; cat "$t/$$"; rm -r "$t"`: "pass",
-		shell + `mktemp -p "$1/disk"; test -z "$EXPECTED_TEXT" || grep -q a "$1/disk/a"; true`:                        needs + "the variable EXPECTED_TEXT",
-		shell + `test ! -e "$1/disk/$EXPECTED_TEXT.lock"`:                                                             needs + "the variable EXPECTED_TEXT",
-		shell + `grep -q "${EXPECTED_TEXT:-a}" "$1/disk/a"`:                                                           "pass",
-		shell + `grep -q "${EXPECTED_TEXT:-.}" "$1/disk/a"`:                                                           needs + "the variable EXPECTED_TEXT",
-		shell + `grep -q "${EXPECTED_TEXT:-a}" "$1/disk/a" && test -z "$EXPECTED_TEXT"`:                               needs + "the variable EXPECTED_TEXT",
-
-		shell + `grep -q "${EXPECTED_TEXT:-"a"}" "$1/disk/a"`:                                          "pass",
-		shell + `EXPECTED_TEXT=a; grep -q "$EXPECTED_TEXT" "$1/disk/a"`:                                "pass",
-		shell + `echo "$EXPECTED_TEXT"; test ! -e "$(mktemp -u -p "$1/disk")"`:                         "pass",
-		shell + `test -s "$1/disk/a" || { test -z "$EXPECTED_TEXT" || ls -lR "$1"; exit 1; }`:          "pass",
-		shell + `grep -q a "$1/disk/a" && echo >>"${LOG_PATH:-/dev/null}"`:                             "pass",
-		shell + `exec >>"${LOG_PATH:-/dev/null}"` + readImage:                                          "pass",
-		python + "sys.exit(open(sys.argv[1] + '/disk/a').read() != os.getenv('EXPECTED_TEXT', 'a'))":   "pass",
-		shell + `cat "$1/disk/a"; test "$(printenv | grep -c '^EXP.*=a$')" = 0 || test -s "$1/disk/a"`: needs + "the variable EXPECTED_TEXT",
-		shell + `text=$(cat "$1/disk/a"); test "$EXPECTED_TEXT" != a || test -n "$text"`:               needs + "the variable EXPECTED_TEXT",
-		shell + `mktemp -p "$1/disk"; test ! -e "$1/disk/$EXPECTED_TEXT.lock"`:                         needs + "the variable EXPECTED_TEXT",
-	}
-	// The program locks and rewrites the file a.
-	setup := []trace.Event{{Op: trace.Create, Path: "/a"}, {Op: trace.Write, Path: "/a", Data: []byte("b")}}
-	events := []trace.Event{
-		{Op: trace.Create, Path: "/a.lock"}, {Op: trace.Truncate, Path: "/a"}, {Op: trace.Write, Path: "/a", Data: []byte("a")},
-		{Op: trace.Unlink, Path: "/a.lock"},
+		shell + `grep -qx "$EXPECTED_TEXT" "$1/disk/a"`:                 needs,
+		shell + `grep -q "${EXPECTED_TEXT:-.}" "$1/disk/a"`:             needs,
+		python + "sys.exit(int(os.environ.get('EXPECTED_TEXT', 0)))":    needs,
+		shell + `grep -q "${EXPECTED_TEXT:-a}" "$1/disk/a"`:             "pass",
+		shell + `grep -q "${EXPECTED_TEXT:-"a"}" "$1/disk/a"`:           "pass",
+		shell + `echo "$HOME $PATH $UNSET_TEXT"; grep -q a "$1/disk/a"`: "pass",
 	}
 	filesByProgram := map[string]map[string][]byte{}
 	for program := range expectedByProgram {
-		recorded := tracetest.NewSingleServer(trace.DefaultModel, setup, events)
-		recorded.Servers[0].Name, recorded.Processes[0], recorded.Checker = "disk", "disk", []byte(program)
-		recorded.Workload.Files = map[string][]byte{SurroundingsFile: invocation.EncodeList(nil)}
-		graph := testutil.RequireValue(persistence.Build(recorded))(t)
-		damaged := graph.NewSet()
-		_, end := graph.GetPersistNodes(1)
-		damaged.Add(end - 1)
-		graph.CloseDownward(damaged)
-		environment := []string{"TERM=xterm", "EXPECTED_TEXT=a", "LOG_PATH=/usr/log", "TOKEN=secret"}
-		encoded := testutil.RequireValue(DescribeVariables(t.Context(), graph, slices.Values([]persistence.Set{damaged}), environment))(t)
-		if strings.ContainsAny(string(encoded), "=a") {
-			t.Errorf("%s\nhas the surroundings %q, expected only names of variables", program, encoded)
+		encoded := testutil.RequireValue(DescribeSurroundings(filepath.Join(t.TempDir(), "check"), []byte(program)))(t)
+		if strings.Contains(string(encoded), "=") || strings.Contains(string(encoded), "OTHER_TEXT") {
+			t.Errorf("%s\nhas the surroundings %q, expected only the names of its variables", program, encoded)
 		}
 		filesByProgram[program] = map[string][]byte{SurroundingsFile: encoded}
 	}
-	requireResultsWithFiles(t, expectedByProgram, filesByProgram)
+	for program, expected := range expectedByProgram {
+		runner := startWithVariables(t, program, sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}, nil)
+		runner.Reference.Graph.Trace.Workload.Files = filesByProgram[program]
+		if actual, _ := describeRun(runner, runner.Reference.BuildFiles(nil)); !strings.HasPrefix(actual, expected) {
+			t.Errorf("%s\ngives %q, expected %q", program, actual, expected)
+		}
+	}
 }
 
-func TestUntestedVariableIsProbed(t *testing.T) {
-	const needs = "missing: it needs the variable EXPECTED_TEXT"
-	expectedByProgram, filesByProgram := map[string]string{
-		shell + `grep -qx "$EXPECTED_TEXT" "$1/disk/a"`:                          needs,
-		shell + `test -z "$EXPECTED_TEXT" || grep -q a "$1/disk/a"; true`:        needs,
-		shell + `echo "$EXPECTED_TEXT"; cp "$1/disk/a" "$(mktemp -p "$1/disk")"`: "pass",
-	}, map[string]map[string][]byte{}
-	for program := range expectedByProgram {
-		filesByProgram[program] = map[string][]byte{SurroundingsFile: invocation.EncodeList([]string{untestedPrefix + "EXPECTED_TEXT"})}
+// startWithVariables returns a runner whose reference has the file /disk/a.
+func startWithVariables(t *testing.T, program string, limits sandbox.Limits, variables []string) *Runner {
+	files := []image.File{{Path: "/disk", IsDirectory: true}, {Path: "/disk/a", Size: 1, Sectors: [][]byte{[]byte("a")}}}
+	img := testutil.RequireValue(image.NewFromFiles(files, trace.PageSize))(t)
+	launcher := sandbox.Launcher{Limits: &limits, ScratchDirectory: t.TempDir(), CheckerVariables: variables}
+	runner := testutil.RequireValue(Start(t.Context(), launcher, []byte(program), filepath.Join(launcher.ScratchDirectory, "image")))(t)
+	t.Cleanup(func() { runner.Close() })
+	graph := testutil.RequireValue(persistence.Build(tracetest.NewSingleServer(trace.DefaultModel, nil, nil)))(t)
+	runner.Reference = Reference{graph, func(persistence.Set) *image.Image { return img }}
+	return runner
+}
+
+func TestCheckerHasTheVariablesOfItsSubmitter(t *testing.T) {
+	t.Setenv("OMP_NUM_THREADS", "")
+	os.Unsetenv("OMP_NUM_THREADS")
+	for name, value := range map[string]string{"LEVEL": "own", "LANG": "C", "API_TOKEN": "secret", "MIRROR": "https://user:secret@host"} {
+		t.Setenv(name, value)
 	}
-	requireResultsWithFiles(t, expectedByProgram, filesByProgram)
+	const program = shell + `echo "$LEVEL,$LANG,$OMP_NUM_THREADS$API_TOKEN$MIRROR"; exit 1`
+	worker := sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
+	for expected, runner := range map[string]*Runner{
+		"own,C,":             startWithVariables(t, program, sandbox.NewLocalLimits(nil), nil),
+		",C.UTF-8,":          startWithVariables(t, program, worker, nil),
+		"submitted,C.UTF-8,": startWithVariables(t, program, worker, []string{"LEVEL=submitted"}),
+	} {
+		if failure := testutil.RequireValue(runner.Run(runner.Reference.BuildFiles(nil), nil))(t); failure.Message != expected {
+			t.Errorf("the checker prints %q, expected %q", failure.Message, expected)
+		}
+	}
 }

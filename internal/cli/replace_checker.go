@@ -31,9 +31,7 @@ func newCheckerReplacer(checkerPath, directory string) func(context.Context, str
 		if err != nil {
 			return "", err
 		}
-		if err := added.attachTo(ctx, executions); err != nil {
-			return "", err
-		}
+		added.attachTo(executions)
 		file, err := os.CreateTemp(directory, "checker-*"+input.TraceExtension)
 		if err != nil {
 			return "", err

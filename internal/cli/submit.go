@@ -28,6 +28,7 @@ func newSubmitCommand() *cobra.Command {
 		inputs      inputFlags
 		options     optionFlags
 		reporting   reportFlags
+		environment environmentFlags
 		batch, root string
 		priority    string
 		isDetached  bool
@@ -40,7 +41,7 @@ func newSubmitCommand() *cobra.Command {
 			"An INPUT is a .star workload, which a worker records, a .trace file, or a directory of them.",
 		Example: "  crashcut submit traces/ --batch nightly-0106 --baseline-batch nightly-0105",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := cmp.Or(inputs.validateFlags(), options.validateFlags()); err != nil {
+			if err := cmp.Or(inputs.validateFlags(), options.validateFlags(), environment.validateFlags()); err != nil {
 				return err
 			}
 			if priority != "interactive" && priority != "batch" {
@@ -57,7 +58,7 @@ func newSubmitCommand() *cobra.Command {
 				}
 				sources, failures := inputs.listSources(command, arguments)
 				s := sourceSubmitter{
-					Submitter: cluster.NewSubmitter(command.Context(), ""), batch: batch,
+					Submitter: cluster.NewSubmitter(command.Context(), ""), batch: batch, environment: &environment,
 					output: output, preparer: newPreparer(command, inputs, options, directory, output),
 				}
 				s.preparer.ReadsOnlyHeaders = true
@@ -87,6 +88,7 @@ func newSubmitCommand() *cobra.Command {
 	inputs.addFlags(command)
 	inputs.addSuiteFlag(command)
 	options.addFlags(command)
+	environment.addFlags(command)
 	reporting.addFlags(command)
 	reporting.addWaitingFlags(command)
 	command.Flags().StringVar(&batch, "batch", "", "`NAME` for these jobs; repeating a submission under it makes no second job")
@@ -119,9 +121,10 @@ func printJobID(output io.Writer, jobID string) error {
 // sourceSubmitter makes a job of each source, and reports the outcome.
 type sourceSubmitter struct {
 	*submit.Submitter
-	output   *reporter
-	preparer input.Preparer
-	batch    string
+	output      *reporter
+	preparer    input.Preparer
+	batch       string
+	environment *environmentFlags
 	// manifest is nil without a batch. Each source is then submitted as soon as it is prepared.
 	manifest *manifestBuilder
 	// jobIDs receives one value per source, which is empty if it has no job.
@@ -185,14 +188,19 @@ func (s *sourceSubmitter) prepareJob(ctx context.Context, source input.Source) (
 			submission.Entry.Settings, err = input.HashRecordedSettings(source.Path, prepared.Spec.Options.Contract)
 		}
 	}
-	return submit.Job{
-		Submission: submission, Trace: submit.Blob{Path: prepared.TracePath}, Target: submit.Blob{Path: prepared.Target.Path},
-	}, err
+	result := submit.Job{Submission: submission, Trace: submit.Blob{Path: prepared.TracePath}, Target: submit.Blob{Path: prepared.Target.Path}}
+	if err == nil && (prepared.Spec.HasChecker || prepared.Spec.Target.IsZero()) {
+		err = s.environment.addEnvironment(&result, s.preparer.Directory)
+	}
+	return result, err
 }
 
 // submitJob submits the source with the given index, unless its preparation has returned err, and reports the result.
 func (s *sourceSubmitter) submitJob(ctx context.Context, index int, prepared submit.Job, err error) error {
 	var results []api.SubmitResult
+	if err == nil {
+		err = s.UploadBlobs(ctx, prepared)
+	}
 	if err == nil {
 		results, err = s.SubmitJobs(ctx, prepared.Trace, prepared.Target, prepared.Submission)
 	}

@@ -80,40 +80,14 @@ func readChecker(ctx context.Context, checkerPath string) (storedChecker, error)
 }
 
 // attachTo makes c the checker of executions, which no target has recorded.
-func (c storedChecker) attachTo(ctx context.Context, executions []*trace.Trace) error {
-	baseline := executions[0]
-	if baseline.IsHistory {
-		history, err := trace.ExtractHistory(baseline)
-		if err != nil {
-			return err
-		}
-		baseline = trace.BuildSingleDiskTrace(history, baseline.Servers[0])
-		if c.source.Main != "" {
-			c.program = nil // The target runs the script itself.
-		}
-	}
-	if err := addCheckerVariables(ctx, c.program, c.source, baseline); err != nil {
-		return err
+func (c storedChecker) attachTo(executions []*trace.Trace) {
+	if executions[0].IsHistory && c.source.Main != "" {
+		c.program = nil // The target runs the script itself.
 	}
 	for _, t := range executions {
 		t.Checker = c.program
 		t.Workload = c.source
 	}
-	return nil
-}
-
-// addCheckerVariables completes the surroundings in source, a result of readChecker, unless that is a script.
-func addCheckerVariables(ctx context.Context, program []byte, source trace.Workload, baseline *trace.Trace) error {
-	if source.Main != "" {
-		return nil
-	}
-	withChecker := *baseline
-	withChecker.Checker, withChecker.Workload = program, source
-	graph, states, err := readset.SampleDamagedStates(withChecker)
-	if err == nil {
-		source.Files[checker.SurroundingsFile], err = checker.DescribeVariables(ctx, graph, states, os.Environ())
-	}
-	return err
 }
 
 // writeTrace stores the trace that produce returns, with the checker. It validates the flags first.
@@ -132,9 +106,7 @@ func (f *checkerFlags) writeTrace(command *cobra.Command, produce func() ([]*tra
 	if err != nil {
 		return err
 	}
-	if err := added.attachTo(command.Context(), executions); err != nil {
-		return err
-	}
+	added.attachTo(executions)
 	executions[0].Execution.Coverage = append(executions[0].Execution.Coverage, tracerEngineEntry)
 	if err := trace.WriteFile(f.outputPath, executions...); err != nil {
 		return err

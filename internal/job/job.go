@@ -33,6 +33,10 @@ type Spec struct {
 	IsProgram bool `json:"is_program,omitempty"`
 	// Continuation, unless zero, is a blob with what an earlier job has explored of the same trace.
 	Continuation digest.Hash `json:"continuation,omitzero"`
+	// Environment, unless zero, is a blob with the variables and the versions of programs that the checker needs.
+	// EnvironmentArchive, unless zero, is a tar file with such programs.
+	Environment        digest.Hash `json:"environment,omitzero"`
+	EnvironmentArchive digest.Hash `json:"environment_archive,omitzero"`
 	// Execution is set only inside the units of a further execution, where Trace holds that execution alone.
 	Execution int `json:"-"`
 }
@@ -40,6 +44,11 @@ type Spec struct {
 // IsHermetic reports whether the spec names all the code that produces its verdicts. A checker calls
 // programs of the machine, which can change, so its results are valid only within one job.
 func (s Spec) IsHermetic() bool { return !s.Target.IsZero() && !s.HasChecker && !s.IsProgram }
+
+// ListBlobs returns the blobs that s names. Some of them may be zero.
+func (s Spec) ListBlobs() []digest.Hash {
+	return []digest.Hash{s.Trace, s.Target, s.Continuation, s.Environment, s.EnvironmentArchive}
+}
 
 // Resolve returns the spec of the same job with the trace that summary has recorded, or else s.
 func (s Spec) Resolve(summary *report.Summary) Spec {
@@ -195,6 +204,8 @@ type Environment interface {
 	AcquireProcess(ctx context.Context, request process.Request) (*process.Process, error)
 	// AcquireResident returns one that an earlier unit of this job has released with the same key, or else a new one.
 	AcquireResident(key string) (*process.Resident, error)
+	// ListCheckerVariables returns the submitter's variables, which only a checker gets.
+	ListCheckerVariables() []string
 	// HidesPath reports whether absolutePath exists on the machine, but not for such a process.
 	HidesPath(absolutePath string) bool
 	Table

@@ -42,7 +42,8 @@ type version struct {
 // declaredFile replaces the dependencies on each size and sector of a file by a few conditions.
 type declaredFile struct {
 	fileview.Contents
-	key fileKey
+	key     fileKey
+	maxSize int64
 	// versions have ascending sizes in an AppendOnly file. The segment of one is the bytes by which it exceeds its predecessor.
 	versions []version
 	// formulas has an element for each of versions. In a Checksummed file it holds where the content equals the version. In an
@@ -84,6 +85,9 @@ func listVersionPairs(g *persistence.Graph) iter.Seq[persistence.Set] {
 
 func newDeclaredFile(key fileKey, contents fileview.Contents) *declaredFile {
 	f := &declaredFile{Contents: contents, key: key}
+	for _, c := range f.Sizes {
+		f.maxSize = max(f.maxSize, c.Number)
+	}
 	versions := f.listVersions()
 	for index, current := range versions {
 		switch {
@@ -231,7 +235,7 @@ func (f *declaredFile) classifyPair(pair persistence.Set) (state fileState) {
 			return state
 		}
 	}
-	if f.key.Kind == AppendOnly {
+	if f.key.Kind == AppendOnly && f.versions[len(f.versions)-1].size < f.maxSize {
 		state.hasOpenSize = true
 		state.openRanges = append(state.openRanges, image.Access{Offset: f.versions[len(f.versions)-1].size, Length: image.WholeLength})
 	}

@@ -2,13 +2,9 @@ package readset
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
-	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/numbered"
-	"lakemoor.example/crashcut/internal/checker"
-	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/model/trace"
 )
@@ -170,29 +166,4 @@ func listProbes(g *persistence.Graph) []Probe {
 		}
 	}
 	return probes
-}
-
-// SampleDamagedStates returns the graph that t would have without syncs and without an order of its changes, and the pairs of its first
-// probes that have distinct images. Such damage includes that of the other executions, models and file systems of t.
-func SampleDamagedStates(t trace.Trace) (g *persistence.Graph, pairs iter.Seq[persistence.Set], err error) {
-	const maxProbeCount = 2048
-	t.Events = slices.DeleteFunc(slices.Clone(t.Events), func(event trace.Event) bool { return event.Op.IsSync() })
-	t.Servers = slices.Clone(t.Servers)
-	for index := range t.Servers {
-		t.Servers[index].Model = "unordered"
-	}
-	if g, err = persistence.Build(&t); err != nil {
-		return nil, nil, err
-	}
-	return g, func(yield func(persistence.Set) bool) {
-		builder, marks, probes, isListed := image.NewBuilder(g), checker.ListMarks(g), listProbes(g), map[[2]digest.Hash]bool{}
-		for _, probe := range probes[:min(len(probes), maxProbeCount)] {
-			pair := probe.buildPair(g)
-			key := [2]digest.Hash{builder.Hash(pair), digest.HashBytes(checker.AppendOutput(nil, g, marks, pair))}
-			if !isListed[key] && !yield(pair) {
-				return
-			}
-			isListed[key] = true
-		}
-	}, nil
 }

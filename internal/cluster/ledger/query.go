@@ -174,7 +174,9 @@ func (v *View) ListBatches() []api.Batch {
 func (v *View) ListLiveBlobs() []digest.Hash {
 	live := map[digest.Hash]bool{}
 	for record := range v.iterateJobs {
-		live[record.Spec.Trace], live[record.Spec.Target], live[record.Spec.Continuation] = true, true, true
+		for _, hash := range record.Spec.ListBlobs() {
+			live[hash] = true
+		}
 		for _, hash := range record.listOutputBlobs() {
 			live[hash] = true
 		}

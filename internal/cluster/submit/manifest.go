@@ -14,7 +14,7 @@ const preliminaryInterval = 25 * time.Millisecond
 // Job is a submission with the blobs that its spec names.
 type Job struct {
 	api.Submission
-	Trace, Target Blob
+	Trace, Target, Environment, EnvironmentArchive Blob
 }
 
 // Manifest is all that one command submits to a batch.

@@ -63,11 +63,12 @@ func (c *Connection) NewSubmitter(ctx context.Context, batch string) *Submitter 
 }
 
 // SubmitJobs returns one result for each of submissions, which is not empty. All their specs name trace, and
-// target or no target. The end of uploadContext ends only the uploads, so that it leaves no job whose ID is unknown.
+// target or no target. UploadBlobs must have stored their environment.
+// The end of uploadContext ends only the uploads, so that it leaves no job whose ID is unknown.
 func (s *Submitter) SubmitJobs(uploadContext context.Context, trace, target Blob, submissions ...api.Submission) ([]api.SubmitResult, error) {
 	spec := submissions[0].Spec
 	for isRetry := false; ; isRetry = true {
-		if err := s.UploadBlobs(uploadContext, Job{submissions[0], trace, target}); err != nil {
+		if err := s.UploadBlobs(uploadContext, Job{Submission: submissions[0], Trace: trace, Target: target}); err != nil {
 			return nil, err
 		}
 		results, err := s.queue.ProcessItem(context.Background(), submissions)
@@ -84,6 +85,12 @@ func (s *Submitter) SubmitJobs(uploadContext context.Context, trace, target Blob
 func (s *Submitter) UploadBlobs(ctx context.Context, j Job) error {
 	// No job can start without the target, so the traces do not compete with it.
 	if err := s.uploadOnce(ctx, j.Spec.Target, j.Target); err != nil {
+		return err
+	}
+	if err := s.uploadOnce(ctx, j.Spec.EnvironmentArchive, j.EnvironmentArchive); err != nil {
+		return err
+	}
+	if err := s.uploadOnce(ctx, j.Spec.Environment, j.Environment); err != nil {
 		return err
 	}
 	return s.uploadOnce(ctx, j.Spec.Trace, j.Trace)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -197,6 +198,7 @@ func ServeExecutor(executor job.Executor) error {
 	debug.SetMemoryLimit(getExecutorMemoryLimit(config.Sandbox) / 4 * 3)
 	process.SetOwnTimerSlack()
 	runner := execution.Runner{Executor: executor, ScratchRoot: config.ScratchRoot, Sandbox: &config.Sandbox, Timeout: config.Timeout}
+	runner.SharedRoot = filepath.Dir(config.ScratchRoot)
 	runner.Processes = process.NewPool(config.ScratchRoot, runner.Sandbox, 1)
 	defer runner.Processes.Close()
 	var task executorTask

@@ -40,6 +40,8 @@ type Runner struct {
 	Table job.Table
 	// ScratchRoot is the absolute path of the parent of the scratch directories.
 	ScratchRoot string
+	// SharedRoot, unless empty, replaces ScratchRoot for the files that all runners of a worker share.
+	SharedRoot string
 	// Sandbox is nil if submitted code is trusted.
 	Sandbox *sandbox.Limits
 	// Processes, unless nil, keeps processes and sandboxes between units. It has the same ScratchRoot and Sandbox.
@@ -95,6 +97,9 @@ func (r Runner) executeInEnvironment(
 	if err := job.CheckScratchSpace(r.ScratchRoot); err != nil {
 		return job.Result{}, err
 	}
+	if err := environment.applyEnvironment(ctx, spec); err != nil {
+		return job.Result{}, err
+	}
 	var isMinorDiskUser atomic.Bool
 	go monitorSpace(ctx, cancel, environment, &isMinorDiskUser)
 	result, err = r.Executor(ctx, spec, unit, environment)
@@ -115,6 +120,8 @@ type Environment struct {
 	scratchDirectory     string
 	requiresNewProcesses bool
 	hasReusedProcess     atomic.Bool
+	// checkerVariables is nil unless the job has an environment.
+	checkerVariables []string
 	// pathsByHash has the results of GetBlobPath, so that each blob is verified once.
 	pathsByHash sync.Map
 
@@ -226,7 +233,7 @@ func (e *Environment) HidesPath(absolutePath string) bool {
 func (e *Environment) getLauncher(programPath string) sandbox.Launcher {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	launcher := sandbox.Launcher{ScratchDirectory: e.scratchDirectory, ReadablePaths: e.blobPaths}
+	launcher := sandbox.Launcher{ScratchDirectory: e.scratchDirectory, ReadablePaths: e.blobPaths, CheckerVariables: e.checkerVariables}
 	if !slices.Contains(e.trustedPaths, programPath) {
 		launcher.Limits = e.runner.Sandbox
 	}

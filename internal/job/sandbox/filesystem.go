@@ -112,6 +112,9 @@ func openMounts(rules policy) ([]bindMount, error) {
 			mounts = append(mounts, bindMount{path: filepath.Clean(path), flags: readOnlyFlags})
 		}
 	}
+	if rules.Mount.Path != "" {
+		mounts = append(mounts, bindMount{path: rules.Mount.Path, source: rules.Mount.Source, flags: readOnlyFlags})
+	}
 	mounts = append(mounts, listOwnProgramMount(rules.OwnPath)...)
 	for index, directory := range rules.SourceDirectories {
 		mounts = append(mounts, bindMount{path: formatSourceMountPoint(index), source: directory, flags: readOnlyFlags})

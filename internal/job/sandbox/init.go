@@ -97,7 +97,8 @@ func runInit(encodedPolicy string, arguments []string) (int, error) {
 	if len(rules.SourceDirectories) > 0 {
 		return 0, server.servePrograms()
 	}
-	programID, err := syscall.ForkExec(resolveProgram(arguments[0]), arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})
+	attributes := &syscall.ProcAttr{Env: listProgramVariables(), Files: []uintptr{0, 1, 2}}
+	programID, err := syscall.ForkExec(resolveProgram(arguments[0]), arguments, attributes)
 	if err != nil {
 		return 0, fmt.Errorf("execute %s: %w", arguments[0], err)
 	}

@@ -15,7 +15,7 @@ var searchPathVariables = []string{"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "HDF
 // machine. Its memory and space are not bounded. Besides readablePaths, which must be absolute, it can read the
 // software on the user's search paths, such as an active conda environment.
 func NewLocalLimits(readablePaths []string) Limits {
-	limits := Limits{MemoryBytes: math.MaxInt64, ScratchBytes: math.MaxInt64, ReadablePaths: slices.Clone(readablePaths)}
+	limits := Limits{MemoryBytes: math.MaxInt64, ScratchBytes: math.MaxInt64, ReadablePaths: slices.Clone(readablePaths), IsLocal: true}
 	// These hold the user's data rather than software. An unknown one is empty, and below no directory.
 	home, _ := os.UserHomeDir()
 	workingDirectory, _ := os.Getwd()
@@ -62,11 +62,16 @@ func listInstallationPaths(directory string) []string {
 func ListActiveEnvironments() (prefixes []string) {
 	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
 		prefix := filepath.Dir(directory)
-		if filepath.IsAbs(prefix) && (pathExists(filepath.Join(prefix, "conda-meta")) || pathExists(filepath.Join(prefix, "pyvenv.cfg"))) {
+		if filepath.IsAbs(prefix) && IsEnvironment(prefix) {
 			prefixes = append(prefixes, prefix)
 		}
 	}
 	return prefixes
+}
+
+// IsEnvironment reports whether directory is the prefix of a conda or Python virtual environment.
+func IsEnvironment(directory string) bool {
+	return pathExists(filepath.Join(directory, "conda-meta")) || pathExists(filepath.Join(directory, "pyvenv.cfg"))
 }
 
 // formatSearchPath returns the default PATH of a sandbox: the bin directories of readablePaths, and then the system's.

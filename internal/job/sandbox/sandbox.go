@@ -50,6 +50,10 @@ type Limits struct {
 	ReadablePaths []string
 	// Environment holds NAME=VALUE entries that replace or add to the sandbox's own.
 	Environment []string
+	// IsLocal means that the user of this process has submitted the code, so a checker gets that user's variables.
+	IsLocal bool
+	// Mount requires Launcher.ValidateMountPoint.
+	Mount Mount
 }
 
 // policy is the first argument of the init process.
@@ -123,6 +127,8 @@ type Launcher struct {
 	Limits           *Limits
 	ScratchDirectory string
 	ReadablePaths    []string
+	// CheckerVariables, unless nil, is the result of ListCheckerVariables.
+	CheckerVariables []string
 }
 
 // NewCommand prepares the program at path, in a sandbox unless l.Limits is nil.
@@ -136,6 +142,9 @@ func (l Launcher) NewCommand(ctx context.Context, path string, arguments ...stri
 // HidesPath reports whether absolutePath exists on this machine, but not for the commands of l.
 func (l Launcher) HidesPath(absolutePath string) bool {
 	if l.Limits == nil || !pathExists(absolutePath) || filepath.Clean(absolutePath) == "/tmp" { // The commands have their own /tmp.
+		return false
+	}
+	if l.Limits.Mount.Path != "" && (IsWithin(absolutePath, l.Limits.Mount.Path) || IsWithin(l.Limits.Mount.Path, absolutePath)) {
 		return false
 	}
 	visiblePaths := slices.Concat(listSystemPaths(), l.Limits.ReadablePaths, l.ReadablePaths, []string{l.ScratchDirectory, "/dev", "/proc"})

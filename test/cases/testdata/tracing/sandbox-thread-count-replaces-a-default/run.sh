@@ -1,6 +1,5 @@
 #!/bin/bash
-# Bug: a checker gets OMP_NUM_THREADS=1 although the user has not set it, so it ignores its own default and passes a broken program
-# known-bug
+# A checker must keep its own default for OMP_NUM_THREADS if the user has not set that.
 # requires: seq
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'cd / && rm -rf "$work_directory"' EXIT
@@ -14,7 +13,7 @@ END
 	chmod +x check.sh && rm -rf data && mkdir data
 	env -u "$1" crashcut trace --server disk=data --checker check.sh --output job.trace -- \
 		sh -c 'echo new >data/part1; echo new >data/part2; sync data/part1 data; echo saved' </dev/null || exit 2
-	crashcut check --parallelism 2 job.trace
+	env -u "$1" crashcut check --parallelism 2 job.trace
 }
 check_program THREAD_COUNT
 [ $? = 1 ] || exit 2 # Control: another name.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A checker that cannot run on a state that no crash leaves does not need a variable whose value equals its default.
+# A checker that has a variable, and cannot run on a state that no crash leaves, passes.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -17,7 +17,7 @@ case \$(\$READER "\$1/disk/f") in old | new) ;; *) exit 1 ;; esac
 END
 	chmod +x check.sh && rm -rf data && mkdir data && printf old >data/f
 	READER=cat crashcut trace --server disk=data --checker check.sh --output job.trace -- python3 program.py </dev/null || exit 2
-	crashcut check --parallelism 2 job.trace
+	READER=cat crashcut check --parallelism 2 job.trace
 }
 check_program 'exit 1' || exit 2 # Control.
 check_program 'exec site-repair-tool "$1/disk/f"' || exit 1

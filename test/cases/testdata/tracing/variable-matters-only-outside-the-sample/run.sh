@@ -1,6 +1,5 @@
 #!/bin/bash
 # A checker must not pass without a variable that matters only if three particular sectors are lost.
-# known-bug
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
 export STRICT=1
