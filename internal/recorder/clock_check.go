@@ -36,19 +36,22 @@ type machineFunction struct {
 	code  []byte
 }
 
+// functionAlignment divides the address of each function on amd64 and arm64.
+const functionAlignment = 16
+
 // findFunction returns the function that starts at entry. The text segment has no gaps.
 func findFunction(entry uintptr) machineFunction {
-	isBeyondEnd := func(offset int) bool {
-		other := runtime.FuncForPC(entry + uintptr(offset))
+	isBeyondEnd := func(blockCount int) bool {
+		other := runtime.FuncForPC(entry + uintptr(blockCount*functionAlignment))
 		return other == nil || other.Entry() != entry
 	}
-	limit := 256
+	limit := 8
 	for !isBeyondEnd(limit) {
 		limit *= 2
 	}
 	base := reflect.ValueOf(callOrdered).UnsafePointer()
 	start := (*byte)(unsafe.Add(base, int(entry-uintptr(base))))
-	return machineFunction{entry, unsafe.Slice(start, sort.Search(limit, isBeyondEnd))}
+	return machineFunction{entry, unsafe.Slice(start, functionAlignment*sort.Search(limit, isBeyondEnd))}
 }
 
 // getFunctionName returns the name of the function that starts at address, or "".
@@ -131,18 +134,25 @@ func withClockCheck(start hostedStartFunction) hostedStartFunction {
 	}
 }
 
-// clockCheckResults caches rejectRealClock by the entry of the handler.
-var clockCheckResults sync.Map
+// passedClockCheck has visited only functions that pass, so the handlers of one package share a search.
+var passedClockCheck struct {
+	sync.Mutex
+	check *clockCheck
+}
 
 // rejectRealClock returns an error if the package of handler, or a package of the main module that it calls
 // directly or indirectly, refers to one of realClockFunctions. The SDK's packages do not count.
 func rejectRealClock(handler wire.Handler) error {
-	root := reflect.ValueOf(handler).Pointer()
-	result, isCached := clockCheckResults.Load(root)
-	if !isCached {
-		result, _ = clockCheckResults.LoadOrStore(root, newClockCheck().checkFunctions(root))
+	passed := &passedClockCheck
+	passed.Lock()
+	defer passed.Unlock()
+	if passed.check == nil {
+		passed.check = newClockCheck()
 	}
-	err, _ := result.(error)
+	err := passed.check.checkFunctions(reflect.ValueOf(handler).Pointer())
+	if err != nil {
+		passed.check = nil
+	}
 	return err
 }
 
@@ -209,7 +219,7 @@ func (c *clockCheck) checkFunctions(root uintptr) error {
 			}
 		}
 		for address, target := range function.iterateReferences() {
-			if c.isVisited[target] {
+			if target%functionAlignment != 0 && c.clockNames[target] == "" || c.isVisited[target] {
 				continue
 			}
 			name := cmp.Or(c.clockNames[target], c.getName(target))
