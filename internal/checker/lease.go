@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,20 +9,34 @@ import (
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/process"
+	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/trace"
+	"lakemoor.example/crashcut/sdk/task"
 )
 
 // Lease is one unit's use of a runner whose runs are forks of the checker where that is possible. The runner, with the loaded
 // libraries and the last image, then serves later units of the same job.
 type Lease struct {
-	*Runner
-	// IsReused is whether an earlier unit has started the runner.
-	IsReused bool
-
+	*residentRunner
 	resident *process.Resident
 	// stopKill detaches the runner from the unit's context.
 	stopKill       func() bool
 	earlierCPUTime time.Duration
+}
+
+// residentRunner is the process.Resident.Server of a checker.
+type residentRunner struct {
+	*Runner
+	// StartTime is that of the first run, which loads the libraries.
+	StartTime time.Duration
+}
+
+func (r *residentRunner) Stop() { r.Close() }
+
+// Run is Runner.Run, and sets StartTime.
+func (r *residentRunner) Run(img *image.Image, output []byte) (*task.Failure, error) {
+	defer func(start time.Time) { r.StartTime = cmp.Or(r.StartTime, time.Since(start)) }(time.Now())
+	return r.Runner.Run(img, output)
 }
 
 // HashIdentity returns a hash of all that the runs of t's checker depend on within one job, apart from their inputs.
@@ -37,15 +52,15 @@ func Acquire(ctx context.Context, environment job.Environment, reference Referen
 	if err != nil {
 		return nil, err
 	}
-	lease := &Lease{resident: resident}
-	if lease.Runner, lease.IsReused = resident.Server.(*Runner); !lease.IsReused {
-		lease.Runner, err = StartForking(context.WithoutCancel(ctx), resident.Launcher, recorded.Checker, resident.Launcher.ScratchDirectory)
+	if resident.Server == nil {
+		started, err := StartForking(context.WithoutCancel(ctx), resident.Launcher, recorded.Checker, resident.Launcher.ScratchDirectory)
 		if err != nil {
 			resident.Stop()
 			return nil, err
 		}
-		resident.Server = lease.Runner
+		resident.Server = &residentRunner{Runner: started}
 	}
+	lease := &Lease{residentRunner: resident.Server.(*residentRunner), resident: resident}
 	lease.Reference = reference
 	lease.earlierCPUTime = lease.cpuTime
 	lease.stopKill = context.AfterFunc(ctx, lease.cancel)
@@ -64,6 +79,3 @@ func (l *Lease) Release() (cpuSeconds float64) {
 	}
 	return cpuSeconds
 }
-
-// Stop is Close for a process.Resident.
-func (r *Runner) Stop() { r.Close() }

@@ -49,6 +49,8 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	if v.trustsFieldReports && !v.first.MayUseTimes {
 		return v.confirmWidenedFailure(request)
 	}
+	// The variants of a widened run would be abandoned at the same read.
+	request.IgnoresAccesses = request.IgnoresAccesses || v.first.HasWidenedReads
 	timedPaths := v.first.TimedPaths
 	rotatesTimes := v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {
@@ -73,7 +75,7 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	return v.confirmWidenedFailure(request)
 }
 
-// confirmWidenedFailure repeats a failed run whose reads were not observed, because one of them may have met an I/O error.
+// confirmWidenedFailure repeats a failed run whose reads and writes were not observed, because one of them may have met an I/O error.
 func (v *metadataVariation) confirmWidenedFailure(request observer.Request) error {
 	if v.first.Status == 0 || !v.first.HasWidenedReads {
 		return nil

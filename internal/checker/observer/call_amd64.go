@@ -188,6 +188,10 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 		if directory = target; name != "." && name != ".." {
 			c.addAccess(directory, image.Access{Kind: image.LookupAccess, Path: name})
 		}
+		if c.fixedDirectories[next] {
+			current, target = next, nil
+			continue
+		}
 		var status unix.Stat_t
 		switch err := unix.Lstat(next, &status); {
 		case errors.Is(err, unix.ENOENT) && strings.TrimLeft(rest, "/") == "":
@@ -199,6 +203,7 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 		}
 		if status.Mode&unix.S_IFMT != unix.S_IFLNK || rest == "" && !followsLastLink {
 			current, target = next, c.findInput(&status)
+			c.classifyDirectory(next, &status)
 			continue
 		}
 		content, err := os.Readlink(next)
@@ -213,6 +218,15 @@ func (c *call) resolvePath(descriptor int32, filePath string, followsLastLink bo
 		}
 	}
 	return resolution{absolutePath: current, directory: directory, target: target}
+}
+
+// classifyDirectory adds a directory to s.fixedDirectories, once. status is that of absolutePath.
+func (s *server) classifyDirectory(absolutePath string, status *unix.Stat_t) {
+	if _, isKnown := s.fixedDirectories[absolutePath]; isKnown || status.Mode&unix.S_IFMT != unix.S_IFDIR || strings.HasPrefix(absolutePath, "/proc/") {
+		return
+	}
+	var mount unix.Statfs_t
+	s.fixedDirectories[absolutePath] = unix.Statfs(absolutePath, &mount) == nil && mount.Flags&unix.ST_RDONLY != 0
 }
 
 // abandonWalk ends a walk at an error. The kernel's own walk ends there too, unless the error is the observer's.

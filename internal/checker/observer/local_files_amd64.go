@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // hashedPrefixLength bounds the part of a local file that is hashed, so that large reference data does not delay a run.
@@ -35,8 +34,11 @@ func (e *execution) recordLocalFile(absolutePath string, usesContent bool) {
 		return
 	}
 	e.visitedPaths[key] = true
+	if e.isInstalledSoftware(absolutePath) {
+		return
+	}
 	info, err := os.Lstat(absolutePath)
-	if err != nil || !info.Mode().IsRegular() || isInstalledSoftware(absolutePath) {
+	if err != nil || !info.Mode().IsRegular() {
 		return
 	}
 	content := fmt.Appendln(nil, info.Size())
@@ -54,12 +56,19 @@ func (e *execution) recordLocalFile(absolutePath string, usesContent bool) {
 }
 
 // isInstalledSoftware also holds for compiled Python modules, whose content depends on the time of their source.
-func isInstalledSoftware(absolutePath string) bool {
-	for directory := path.Dir(absolutePath); len(directory) > 1; directory = path.Dir(directory) {
-		hasMarker := func(name string) bool { return unix.Access(path.Join(directory, name), unix.F_OK) == nil }
-		if path.Base(directory) == "__pycache__" || slices.ContainsFunc(environmentMarkers, hasMarker) {
-			return true
-		}
+func (s *server) isInstalledSoftware(absolutePath string) bool {
+	return s.isSoftwareDirectory(path.Dir(absolutePath))
+}
+
+// isSoftwareDirectory reports whether directory is or lies in one of the system, of an environment or of compiled modules.
+func (s *server) isSoftwareDirectory(directory string) bool {
+	isSoftware, isKnown := s.softwareDirectories[directory]
+	if isKnown || len(directory) <= 1 {
+		return isSoftware
 	}
-	return slices.ContainsFunc(systemDirectories, func(directory string) bool { return sandbox.IsWithin(absolutePath, directory) })
+	hasMarker := func(name string) bool { return unix.Access(path.Join(directory, name), unix.F_OK) == nil }
+	isSoftware = slices.Contains(systemDirectories, directory) || path.Base(directory) == "__pycache__" ||
+		s.isSoftwareDirectory(path.Dir(directory)) || slices.ContainsFunc(environmentMarkers, hasMarker)
+	s.softwareDirectories[directory] = isSoftware
+	return isSoftware
 }

@@ -32,7 +32,9 @@ type machineEvidence struct {
 	previousMissingName string
 	// executesInput is whether the checker has tried to execute a path of the image, which explains an exit status of 127.
 	executesInput bool
-	resourceError unix.Errno
+	// hasOpenedScript is whether the interpreter has opened the checker's file in this run, not counting a template.
+	hasOpenedScript bool
+	resourceError   unix.Errno
 }
 
 // describeMachine sets the fields of result that concern the machine.
@@ -84,6 +86,7 @@ func (e *execution) recordMissingInterpreter() {
 // recordLookup handles the resolution of a path.
 func (c *call) recordLookup(file resolution, use pathUse) {
 	filePath := cmp.Or(file.missingPath, file.absolutePath)
+	c.hasOpenedScript = c.hasOpenedScript || use&opens != 0 && file.requestedPath == c.checkerPath
 	if file.target != nil || file.directory != nil || sandbox.IsWithin(filePath, c.imageDirectory) {
 		c.executesInput = c.executesInput || use&executes != 0
 		return
@@ -137,7 +140,7 @@ func (c *call) recordMissingPath(file resolution, use pathUse) {
 		c.lastSearch = missingPath
 	}
 	if !isNamed && topName == "etc" && path.IsAbs(file.requestedPath) && !strings.HasPrefix(path.Clean(file.requestedPath), "/etc/") &&
-		isInstalledSoftware(file.requestedPath) {
+		c.isInstalledSoftware(file.requestedPath) {
 		return // A link in an installed package leads to its own setting.
 	}
 	known := c.missingPaths[missingPath]

@@ -72,7 +72,7 @@ type Request struct {
 	NewestPath string
 	// MayWidenReads permits a run with HasWidenedReads.
 	MayWidenReads bool
-	// IgnoresAccesses means that no class is derived from the run. Its reads are then widened if those of an earlier run were.
+	// IgnoresAccesses means that the run needs no exact accesses. Its reads are then widened if those of an earlier run were.
 	IgnoresAccesses bool
 }
 

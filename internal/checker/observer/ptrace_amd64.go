@@ -228,13 +228,13 @@ func executeOrExit(arguments, environment **byte, message []byte) {
 // than lastKnownCall or uses another ABI.
 func installFilter(widensReads bool) error {
 	if widensReads {
-		if err := installSeekFilter(); err != nil {
+		if err := installTransferFilter(); err != nil {
 			return err
 		}
 	}
 	var numbers []uint32
 	for number := range uint64(lastKnownCall + 1) {
-		if widensReads && slices.Contains(readCalls, number) {
+		if widensReads && slices.Contains(transferCalls, number) {
 			continue
 		}
 		if handlers[number] != nil || descriptorArguments[number] != nil || idArguments[number] != nil || idResults[number] {

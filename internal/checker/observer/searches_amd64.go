@@ -66,6 +66,9 @@ func (c *call) recordMissingUserFile(missingPath, requestedPath string, use path
 // isMachinePath reports whether missingPath, which is name below an ancestor of the scratch directories, is meant as it stands, and
 // not derived from the path of the checker. Those ancestors also hold the system and installed software.
 func (c *call) isMachinePath(missingPath, name, requestedPath string) bool {
+	if c.script != nil && !c.hasOpenedScript && c.warmed == nil { // The interpreter searches the ancestors of its own executable.
+		return true
+	}
 	for _, directory := range []string{path.Dir(c.checkerPath), path.Dir(c.workDirectory)} {
 		if strings.HasPrefix(requestedPath, directory+"/") {
 			return false

@@ -63,6 +63,10 @@ type server struct {
 	command                       []string
 	// readablePaths has the files that verifyOpenedFile has read.
 	readablePaths map[string]bool
+	// fixedDirectories is true for the directories on read-only mounts, which hold no input and which a walk need not examine again.
+	fixedDirectories map[string]bool
+	// softwareDirectories caches isSoftwareDirectory.
+	softwareDirectories map[string]bool
 	// visitedPaths has the arguments of recordLocalFile, and localFiles its results since the last reply.
 	visitedPaths map[localFileUse]bool
 	localFiles   []string
@@ -70,7 +74,10 @@ type server struct {
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
-	s := &server{command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[localFileUse]bool{}}
+	s := &server{
+		command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[localFileUse]bool{},
+		fixedDirectories: map[string]bool{}, softwareDirectories: map[string]bool{},
+	}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
 		return err

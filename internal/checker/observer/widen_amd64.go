@@ -9,15 +9,17 @@ import (
 )
 
 // A stop costs far more than a read of a page, so a checker that reads a large file page by page spends most of its
-// time in the observer. Such a run is abandoned, and repeated by a new process whose reads do not stop.
+// time in the observer. Such a run is abandoned, and repeated by a new process whose reads and writes do not stop.
 
 // maxObservedReadCount is the number of reads from the image after which a run may be abandoned.
 const maxObservedReadCount = 4096
 
-// widenedLauncherArgument replaces launcherArgument for a launcher whose filter omits readCalls.
+// widenedLauncherArgument replaces launcherArgument for a launcher whose filter omits transferCalls.
 const widenedLauncherArgument = "crashcut-launch-widened"
 
-var readCalls = []uint64{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_LSEEK}
+var transferCalls = []uint64{
+	unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_LSEEK, unix.SYS_WRITE, unix.SYS_PWRITE64,
+}
 
 // countRead abandons the run if that pays and leaves nothing behind.
 func (c *call) countRead() {
@@ -62,11 +64,14 @@ func (s *server) runWidened(request Request) (_ Run, err error) {
 	return s.runChecker(request)
 }
 
-// installSeekFilter makes this thread and its descendants stop at an lseek that searches for data or a hole.
-func installSeekFilter() error {
-	const load, numberOffset, whenceOffset = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, 0, 32
+// installTransferFilter makes this thread and its descendants stop at an lseek that searches for data or a hole, and at a write to the
+// standard error, by which a shell reports a missing command.
+func installTransferFilter() error {
+	const load, numberOffset, descriptorOffset, whenceOffset = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, 0, 16, 32
 	filter := []unix.SockFilter{
-		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_LSEEK, Jf: 3},
+		{Code: load, K: numberOffset}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_WRITE, Jf: 2},
+		{Code: load, K: descriptorOffset}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: uint32(unix.Stderr), Jt: 3, Jf: 4},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_LSEEK, Jf: 3},
 		{Code: load, K: whenceOffset}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: unix.SEEK_END, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE}, {Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}

@@ -119,18 +119,15 @@ func (r *Runner) getTrie(mode runMode) *memo.Trie[outcome] {
 func (r *Runner) runChecker(ctx context.Context, files *image.Image, output []byte, mode runMode) (result outcome, err error) {
 	r.ReplayCount++
 	if r.checker == nil {
-		start := time.Now()
 		if r.checker, err = checker.Acquire(ctx, r.environment, r.getReference()); err != nil {
 			return result, err
-		}
-		if !r.checker.IsReused {
-			defer func() { r.Timing.Start = time.Since(start) }()
 		}
 	}
 	r.checker.NeedsExactReads = mode == exactMode
 	r.checker.OmitsVariants = mode == shrinkMode
 	r.checker.IgnoresAccesses = mode == auditMode
 	result.Failure, err = r.checker.Run(files, output)
+	r.Timing.Start = r.checker.StartTime
 	result.Accesses = r.checker.GetAccesses()
 	result.HasWidenedReads = r.checker.HasWidenedReads
 	result.LocalFiles = r.checker.GetLocalFiles()

@@ -143,3 +143,20 @@ func TestStartedCheckerServesLaterUnitsOfItsJobOnly(t *testing.T) {
 		t.Errorf("the image directories have the hashes %q, expected one per job", directoryHashes)
 	}
 }
+
+// The MPI build of netCDF4 initializes MPI when it is imported, which starts a thread.
+func TestCheckerThatImportsNetCDFStartsOnce(t *testing.T) {
+	testutil.SkipLongTest(t)
+	if exec.Command("python3", "-c", "import netCDF4").Run() != nil {
+		t.Skip("the test needs a python3 with netCDF4")
+	}
+	const program = "#!/usr/bin/env python3\nimport os, sys, netCDF4\nprint(os.urandom(8).hex(), flush=True)\n" +
+		"netCDF4.Dataset(sys.argv[1] + '/server0/absent.nc')\n"
+	g := buildGraph(t, trace.DefaultModel, program, nil, nil)
+	runner := newSharingRunners(t, g, 1)[0]
+	first := testutil.RequireValue(runner.AuditImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
+	second := testutil.RequireValue(runner.AuditImage(t.Context(), g.NewSet(), runner.source.Build(g.NewSet())))(t)
+	if first.Message != second.Message || !strings.Contains(first.Message, "No such file") {
+		t.Errorf("two runs give %q and %q, expected one random number and a missing file", first.Message, second.Message)
+	}
+}
