@@ -126,7 +126,7 @@ func (m *maskedSearch) skipFailures(found report.Finding, earlierSources []strin
 func (m *maskedSearch) exploreContinuedCheck() (revealed []report.Finding, isComplete bool) {
 	options := explore.Options{RunBudget: max(m.runBudget, explore.DefaultRunBudget) / maskedBudgetDivisor, SkipsLossSearch: true}
 	options.EndsPhaseAtLimit = true // Otherwise a loop over a rejected count reaches the step limit in every task.
-	budgetFactor := explore.Work(min(max(m.runBudget/explore.DefaultRunBudget, 1), 1<<20))
+	budgetFactor := min(max(m.runBudget/explore.DefaultRunBudget, 1), 1<<20)
 	options.WorkLimit = budgetFactor * (maskedWork + maskedWorkPerNode*explore.Work(m.graph.GetNodeCount()))
 	classes, err := explore.FindClasses(m.table, m.program, options)
 	if errors.Is(err, explore.ErrWorkLimit) {
