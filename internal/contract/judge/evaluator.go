@@ -36,6 +36,9 @@ type Oracle struct {
 // ScenarioSearch returns the findings and limits of the scenarios of program.
 type ScenarioSearch func(g *persistence.Graph, program task.Program) ([]report.Finding, []task.LimitError, error)
 
+// successorWork is the work up to which a step continues with the further items of its class.
+const successorWork = step.UnitWork / 2
+
 // Evaluator computes the steps of the plans of one job. What it keeps between them only saves recordings.
 type Evaluator struct {
 	oracle   Oracle
@@ -70,7 +73,7 @@ func (v *Evaluator) getClassRecorder(baseline Baseline) *recorder.ClassRecorder 
 // RunItem is the step.Kind of a SchedulePlan.
 func (v *Evaluator) RunItem(ctx context.Context, facts Facts, item Item) (Outcome, step.Work, error) {
 	if item.Kind == ClassItem {
-		outcome, err := v.evaluateWithSuccessor(ctx, facts, item)
+		outcome, err := v.evaluateWithSuccessors(ctx, facts, item)
 		return outcome, outcome.getWork(), err
 	}
 	first, err := v.recordFirst(ctx)
@@ -100,17 +103,37 @@ func (v *Evaluator) describeBaseline(ctx context.Context, first *trace.Trace) *B
 	return baseline
 }
 
-// evaluateWithSuccessor also evaluates the only further item of a cheap class, which would otherwise record it again.
-func (v *Evaluator) evaluateWithSuccessor(ctx context.Context, facts Facts, item Item) (Outcome, error) {
+// evaluateWithSuccessors also evaluates the further items of a new class while they are cheap. They would otherwise need a round of
+// their own, and record the class again.
+func (v *Evaluator) evaluateWithSuccessors(ctx context.Context, facts Facts, item Item) (Outcome, error) {
 	outcome, err := v.evaluateItem(ctx, facts, item)
-	if err != nil || item.IsKnownClass || len(outcome.Items) != 1 ||
-		outcome.EvaluationWork > explore.DefaultWorkBudget/2+partFactor*outcome.RecordingWork ||
-		outcome.Knowledge != nil && outcome.Knowledge.getVersion() != outcome.BaseVersion {
+	if err != nil || item.IsKnownClass {
 		return outcome, err
 	}
-	facts.FirstGuarantees = cmp.Or(facts.FirstGuarantees, outcome.FirstGuarantees)
-	successor, err := v.evaluateItem(ctx, facts, outcome.Items[0])
-	outcome.Items[0].Outcome = &successor
-	outcome.FirstGuarantees = cmp.Or(outcome.FirstGuarantees, successor.FirstGuarantees)
-	return outcome, err
+	remainingWork := successorWork + partFactor*outcome.RecordingWork
+	var expectedWork step.Work
+	for _, successor := range outcome.Items {
+		expectedWork += successor.ExpectedWork
+	}
+	for index, last := 0, &outcome; index < len(outcome.Items) && !last.hasNewKnowledge(); index++ {
+		remainingWork -= last.EvaluationWork
+		if expectedWork > remainingWork {
+			break
+		}
+		facts.FirstGuarantees = cmp.Or(facts.FirstGuarantees, outcome.FirstGuarantees)
+		successor, err := v.evaluateItem(ctx, facts, outcome.Items[index])
+		if err != nil {
+			return outcome, err
+		}
+		last = &successor
+		expectedWork -= outcome.Items[index].ExpectedWork
+		outcome.Items[index].Outcome = last
+		outcome.FirstGuarantees = cmp.Or(outcome.FirstGuarantees, successor.FirstGuarantees)
+	}
+	return outcome, nil
+}
+
+// hasNewKnowledge reports whether o would outdate an outcome that has read the same knowledge.
+func (o Outcome) hasNewKnowledge() bool {
+	return o.Knowledge != nil && o.Knowledge.getVersion() != o.BaseVersion
 }

@@ -10,6 +10,8 @@ const (
 	pairWorkPerRun = 8 * searchWorkPerRun
 	// pairRoundWorkPerRun is the work, for each run of the run budget, that an early round of pairs may take.
 	pairRoundWorkPerRun = 2 * searchWorkPerRun
+	// unmeasuredPairCount limits the items with pairs in a round while the work of none is known.
+	unmeasuredPairCount = 4
 	// undividedRestartFactor multiplies the work from which the first crashes of a restart are divided. The pairs exclude only
 	// the failures that are found before that, and are far more costly after a first crash that fails alone.
 	undividedRestartFactor = 16
@@ -28,10 +30,15 @@ func (p *SchedulePlan) isPastPairBudget(item Item) bool {
 // limitPairRound returns the number of items, at least 1, whose pairs of crashes are expected to take at most as much work as the
 // loop so far, or as pairRoundWorkPerRun. Other pairs would be evaluated in vain if one of these fails.
 func (p *SchedulePlan) limitPairRound() int {
-	itemWork := p.getMeanWork()
+	itemWork := explore.Work(1)
 	for _, item := range p.Queue {
-		itemWork = max(itemWork, item.ExpectedWork)
+		if item.IsSecondCrash {
+			itemWork = max(itemWork, p.predictWork(item))
+		}
 	}
 	count := max(p.Work, pairRoundWorkPerRun*min(p.RunBudget, 1<<32)) / itemWork
-	return int(max(1, min(count, 2*explore.Work(p.ItemCount+1)))) // The first crashes predict little of the pairs.
+	if p.PairWork.Count == 0 { // The first crashes predict little of the pairs.
+		count = min(count, unmeasuredPairCount)
+	}
+	return int(max(1, count))
 }

@@ -13,7 +13,7 @@ import (
 func newPairPlan(work explore.Work, causes []confirm.Cause) *SchedulePlan {
 	p := NewSchedulePlan(trace.Workload{})
 	p.Work = work
-	p.ItemCount = 100
+	p.PairWork.addWork(1)
 	p.Knowledge.Causes = causes
 	p.Queue = []Item{
 		{Ranks: []int{4}, IsKnownClass: true},
@@ -61,9 +61,14 @@ func TestPairsAreDroppedOnlyAfterAFindingAndWithALimit(t *testing.T) {
 
 func TestFirstRoundOfPairsOmitsMostGroups(t *testing.T) {
 	p := newPairPlan(1, nil)
-	p.ItemCount = 1
+	p.PairWork = workMean{}
 	p.Queue = slices.Repeat([]Item{{IsSecondCrash: true}}, 24)
 	if _, steps := p.ListSteps(); len(steps) != 4 {
 		t.Errorf("the round has %d items, expected 4", len(steps))
+	}
+	p.Queue[0].IsKnownClass = true
+	p.ApplyOutputs([]Outcome{{EvaluationWork: explore.DefaultWorkBudget}})
+	if _, steps := p.ListSteps(); len(steps) != 23 {
+		t.Errorf("the round after a measured item has %d items, expected all 23", len(steps))
 	}
 }

@@ -19,21 +19,23 @@ type Plan struct {
 	IsScheduleReported bool
 }
 
-// PlanFacts, PlanInput and PlanOutput are the types of the steps of a Plan. An input with Races is for the RacePlan.
-type (
-	PlanFacts struct {
-		Schedules Facts
-		Races     RaceFacts
-	}
-	PlanInput struct {
-		Item  Item
-		Races []recorder.Race
-	}
-	PlanOutput struct {
-		Outcome *Outcome
-		Races   []RaceOutcome
-	}
-)
+// PlanFacts is the input that the steps of a Plan share.
+type PlanFacts struct {
+	Schedules Facts
+	Races     RaceFacts
+}
+
+// PlanInput is the input of a step of the RacePlan if it has Races, and otherwise of the SchedulePlan.
+type PlanInput struct {
+	Item  Item
+	Races []recorder.Race
+}
+
+// PlanOutput has the field that matches its PlanInput.
+type PlanOutput struct {
+	Outcome *Outcome
+	Races   []RaceOutcome
+}
 
 // Runner evaluates the steps of a Plan.
 type Runner = step.Runner[PlanFacts, PlanInput, PlanOutput]

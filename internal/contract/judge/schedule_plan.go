@@ -17,6 +17,9 @@ import (
 // covered one preemption by then, it continues until that or for three minutes.
 const searchWorkPerRun, requiredWorkPerRun = 360_000, 6_000_000
 
+// maximumRoundSize bounds the encoded tasks and outcomes that one unit handles.
+const maximumRoundSize = 512
+
 // OpenItem is an Item with Outcome.OpenFailures at a version of the knowledge.
 type OpenItem struct {
 	Item     Item
@@ -47,9 +50,11 @@ type SchedulePlan struct {
 	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
 	HasJudgedStorage, HasStorageFailure bool
 
-	LacksGraph, IsSearchAborted                       bool
-	ItemCount, TaskCount, ClassCount, RefutationCount int
-	Work                                              explore.Work
+	LacksGraph, IsSearchAborted            bool
+	TaskCount, ClassCount, RefutationCount int
+	Work                                   explore.Work
+	// TaskWork and PairWork predict that of the items of new tasks, and of those with pairs of crashes. They only group steps.
+	TaskWork, PairWork workMean
 }
 
 // getRunBudget returns that of the job. A lower one than the default would make a trace depend on the job that records it.
@@ -72,17 +77,12 @@ func NewSchedulePlan(workload trace.Workload) *SchedulePlan {
 // ListSteps implements step.Plan.
 func (p *SchedulePlan) ListSteps() (Facts, []step.Step[Item]) {
 	var steps []step.Step[Item]
-	meanWork := p.getMeanWork()
 	for _, index := range p.listPendingItems() {
 		item := p.Queue[index]
 		item.Outcome = nil
-		steps = append(steps, step.Step[Item]{Input: item, PredictedWork: max(meanWork, item.ExpectedWork)})
+		steps = append(steps, step.Step[Item]{Input: item, PredictedWork: p.predictWork(item)})
 	}
 	return Facts{Baseline: p.Baseline, FirstGuarantees: p.FirstGuarantees, Knowledge: p.Knowledge, Classes: p.Search.Classes}, steps
-}
-
-func (p *SchedulePlan) getMeanWork() explore.Work {
-	return max(p.Baseline.RecordingWork, p.Work/explore.Work(max(p.ItemCount, 1))+1)
 }
 
 // listPendingItems returns the indexes in p.Queue of the items that are worth an evaluation now. They end with the first one that
@@ -145,7 +145,7 @@ func (p *SchedulePlan) addOutcome(item Item) {
 		p.HasStorageFailure = outcome.HasStorageFailure
 	case ClassItem:
 		p.Work += outcome.RecordingWork
-		p.ItemCount++
+		p.addMeasurement(item, outcome)
 		p.IsSearchAborted = p.IsSearchAborted || outcome.IsUnrecorded
 		if !item.IsKnownClass && !outcome.IsUnrecorded {
 			if !p.Search.AddResult(outcome.Class) {
@@ -234,14 +234,29 @@ func (p *SchedulePlan) queueTasks() {
 		return
 	}
 	if !p.IsSearchAborted && (!hasVerdict || remainingRuns >= 0) {
-		if p.Search.RoundLimit = 0; hasVerdict || p.Search.IsSampling { // A round of costly classes would exceed the budget many times.
-			p.Search.RoundLimit = int(1 + remainingRuns/(1+p.Work/searchWorkPerRun/int64(1+p.TaskCount)))
-		}
+		p.Search.RoundLimit = p.limitSearchRound(hasVerdict, remainingRuns)
 		for _, task := range p.Search.TakeTasks() {
 			p.Queue = append(p.Queue, Item{Task: task, UsesGuarantees: p.HasLatentLimit, IsFirstTask: p.TaskCount == 0})
 			p.TaskCount++
 		}
 	}
+}
+
+// limitSearchRound returns the number of tasks in the next round. Each round waits for its slowest unit, so their size grows with
+// the search, but only as far as the mean work of a task fits before the next decision of queueTasks.
+func (p *SchedulePlan) limitSearchRound(hasVerdict bool, remainingRuns int64) int {
+	countTasks := func(runCount int64) int64 { return 1 + runCount/(1+p.Work/searchWorkPerRun/int64(1+p.TaskCount)) }
+	runsToDecision := remainingRuns
+	if remainingRuns < 0 {
+		runsToDecision += min(p.RunBudget, 1<<40) * (requiredWorkPerRun/searchWorkPerRun - 1)
+	} else if !p.Search.IsSampling {
+		runsToDecision -= p.RunBudget / 4
+	}
+	limit := max(schedule.DefaultRoundSize, min(int64(p.TaskCount/2), countTasks(runsToDecision), maximumRoundSize))
+	if hasVerdict || p.Search.IsSampling { // A round of costly classes would exceed the budget many times.
+		limit = min(limit, countTasks(remainingRuns))
+	}
+	return int(limit)
 }
 
 // queueOpenItems repeats the items whose open failures a later cause may cover.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// roundSize limits the result of TakeTasks.
-	roundSize = 64
+	// DefaultRoundSize limits the result of TakeTasks.
+	DefaultRoundSize = 64
 	// unboundedLead is the number of tasks by which the unbounded search precedes the bounded one. Most programs
 	// need no more.
 	unboundedLead = 160
@@ -41,7 +41,7 @@ type Search struct {
 	// IsSampling makes TakeTasks return random priority schedules, which leave the bound as it is, until a restart.
 	IsSampling  bool
 	SampleCount uint64
-	// RoundLimit, unless 0, lowers roundSize.
+	// RoundLimit, unless 0, replaces DefaultRoundSize.
 	RoundLimit int
 	IdleReads  IdleReads
 }
@@ -138,7 +138,7 @@ func (s *Search) findOpenLevel() int {
 // TakeTasks returns tasks that can run in any order, or none if the search is complete. AddResult must have been
 // called for each earlier task.
 func (s *Search) TakeTasks() (tasks []Task) {
-	limit := min(cmp.Or(s.RoundLimit, roundSize), roundSize)
+	limit := cmp.Or(s.RoundLimit, DefaultRoundSize)
 	switch openLevel := s.findOpenLevel(); {
 	case s.GetBound().IsComplete:
 	case s.IsSampling:
