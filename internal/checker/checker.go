@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -96,10 +97,12 @@ type Runner struct {
 	variables []string
 	// hasSurroundings is set by installSurroundings.
 	hasSurroundings bool
-	// isPython, newestTrials and finalFiles back needsTrial.
-	isPython     bool
-	newestTrials map[newestTrial]bool
-	finalFiles   *image.Observations
+	// isPython, newestTrials and uncrashedStates back needsTrial.
+	isPython        bool
+	newestTrials    map[newestTrial]bool
+	uncrashedStates []*image.Observations
+	// inertReversals is shared by the metadataVariation of each image.
+	inertReversals map[digest.Hash]bool
 	// localFiles has the LocalFiles of all runs.
 	localFiles []string
 	// cpuTime is the CPUTime of the last run.
@@ -127,6 +130,7 @@ func startServer(
 	ctx context.Context, launcher Launcher, program []byte, imageDirectory string, firstRequest observer.Request,
 ) (_ *Runner, err error) {
 	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest, newestTrials: map[newestTrial]bool{}}
+	r.inertReversals = map[digest.Hash]bool{}
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -195,6 +199,8 @@ func (r *Runner) judgeImage(img *image.Image, output []byte) (*task.Failure, err
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	getObservations := sync.OnceValue(func() *image.Observations { return image.NewObservations(img, output) })
 	variation.needsTrial = func(path string) bool { return r.needsTrial(getObservations(), variation.first.Run, path) }
+	variation.inertReversals = r.inertReversals
+	variation.output = output
 	variation.omitsVariants = r.OmitsVariants
 	// The audit and replays reverse the times regardless, because a compiled module of Python does not report its uses.
 	variation.trustsFieldReports = r.firstRequest.AllowsFork && !r.IgnoresAccesses

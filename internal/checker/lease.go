@@ -71,7 +71,7 @@ func Acquire(ctx context.Context, environment job.Environment, reference Referen
 func (l *Lease) Release() (cpuSeconds float64) {
 	cpuSeconds = (l.cpuTime - l.earlierCPUTime).Seconds()
 	l.Reference = Reference{}
-	l.finalFiles = nil
+	l.uncrashedStates = nil
 	if l.stopKill() && !l.hasError {
 		l.resident.Release()
 	} else {

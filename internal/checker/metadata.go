@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"lakemoor.example/crashcut/internal/base/codec"
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
@@ -16,16 +18,19 @@ import (
 // maxNamedFileCount limits the files that an error names.
 const maxNamedFileCount = 4
 
-// maxAlwaysNewestCount is the number of files up to which each is tried as the newest. The cost is quadratic, so with more
-// files only those that can be damaged are, unless the checker is known to use times, or reversing them changes which files it opens.
+// maxAlwaysNewestCount is the number of files up to which a failure is tried with each as the newest. The cost is quadratic, so with more
+// files that happens only if the checker is known to use times, or reversing them changes which files it opens.
 const maxAlwaysNewestCount = 16
 
 // metadataVariation runs a checker on one image, with the values of the metadata that could change its result.
 type metadataVariation struct {
 	runChecker func(observer.Request) (runResult, error)
 	// needsTrial reports whether the file at a path must be the newest in one run, although the checker shows no use of times.
-	needsTrial    func(path string) bool
-	omitsVariants bool
+	needsTrial func(path string) bool
+	// inertReversals has the results of hashReversal for which reversed times have changed neither the verdict nor the accesses.
+	inertReversals map[digest.Hash]bool
+	output         []byte
+	omitsVariants  bool
 	// trustsFieldReports omits the runs with other times unless the first has MayUseTimes.
 	trustsFieldReports bool
 	// first is the run whose result counts.
@@ -55,6 +60,9 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 	rotatesTimes := v.first.UsesTimes
 	for _, variant := range listVariants(request, v.first.Run) {
 		runVariant := v.runVariant
+		if variant.ReversesTimes && !rotatesTimes && v.inertReversals[v.hashReversal()] {
+			continue
+		}
 		if variant.NewestPath != "" && !rotatesTimes {
 			if !v.needsTrial(variant.NewestPath) {
 				continue
@@ -70,9 +78,15 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 		case variant.ReversesTimes && !rotatesTimes:
 			rotatesTimes = !slices.Equal(other.OpenedPaths, v.first.OpenedPaths) ||
 				len(timedPaths) <= maxAlwaysNewestCount && !slices.Equal(other.Accesses, v.first.Accesses)
+			v.inertReversals[v.hashReversal()] = slices.Equal(other.Accesses, v.first.Accesses)
 		}
 	}
 	return v.confirmWidenedFailure(request)
+}
+
+// hashReversal is equal for the runs that have the times of the same files, open the same ones, and have one output and status.
+func (v *metadataVariation) hashReversal() digest.Hash {
+	return digest.HashBytes(codec.MustMarshal([]any{v.first.TimedPaths, v.first.TimedAncestors, v.first.OpenedPaths, v.output, v.first.Status}))
 }
 
 // confirmWidenedFailure repeats a failed run whose reads and writes were not observed, because one of them may have met an I/O error.
@@ -115,38 +129,46 @@ func (v *metadataVariation) runVariant(request observer.Request) (runResult, err
 	return result, err
 }
 
-// newestTrial identifies the runs in which a file with some content is the newest.
+// newestTrial identifies the runs in which one file is the newest. content is zero if the checker fails with the default times.
 type newestTrial struct {
+	path            string
 	content, output image.ObservationHash
-	hasPassed       bool
+	status          int
 }
 
-// needsTrial reports whether the file at filePath, which first has seen, has not been the newest with its content, that output and
-// that verdict. Among many files it must also differ from that of the uncrashed run.
+// needsTrial reports whether the file at filePath, which first has seen, must be the newest in one run. A pass may hide damage
+// to it, so it is tried once with each content and output unless an uncrashed state has that content. A failure may stem from another file
+// being the newest, so it is tried once with each status and output.
 func (r *Runner) needsTrial(observations *image.Observations, first observer.Run, filePath string) bool {
 	hasManyFiles := len(first.TimedPaths) > maxAlwaysNewestCount
 	if !first.MayUseTimes || hasManyFiles && r.isPython { // A Python checker reports its uses of times.
 		return false
 	}
-	wholeFile := image.Access{Kind: image.ContentAccess, Path: filePath, Length: image.WholeLength}
-	trial := newestTrial{observations.HashAccess(wholeFile), observations.HashAccess(image.Access{Kind: image.OutputAccess}), first.Status == 0}
-	if r.newestTrials[trial] || hasManyFiles && r.isFinalContent(wholeFile, trial.content) {
-		return false
-	}
-	r.newestTrials[trial] = true
-	return true
-}
-
-// isFinalContent reports whether access has the result content after the uncrashed run.
-func (r *Runner) isFinalContent(access image.Access, content image.ObservationHash) bool {
-	if r.finalFiles == nil {
-		files, output := r.Reference.buildState(true)
-		if files == nil {
+	trial := newestTrial{path: filePath, output: observations.HashAccess(image.Access{Kind: image.OutputAccess}), status: first.Status}
+	if first.Status == 0 || hasManyFiles {
+		wholeFile := image.Access{Kind: image.ContentAccess, Path: filePath, Length: image.WholeLength}
+		trial.content = observations.HashAccess(wholeFile)
+		hasContent := func(uncrashed *image.Observations) bool { return uncrashed.HashAccess(wholeFile) == trial.content }
+		if slices.ContainsFunc(r.observeUncrashedStates(), hasContent) {
 			return false
 		}
-		r.finalFiles = image.NewObservations(files, output)
 	}
-	return r.finalFiles.HashAccess(access) == content
+	isTried := r.newestTrials[trial]
+	r.newestTrials[trial] = true
+	return !isTried
+}
+
+// observeUncrashedStates returns the initial and the final files, as far as they are known.
+func (r *Runner) observeUncrashedStates() []*image.Observations {
+	if r.uncrashedStates != nil {
+		return r.uncrashedStates
+	}
+	for _, isFinal := range []bool{false, true} {
+		if files, output := r.Reference.buildState(isFinal); files != nil {
+			r.uncrashedStates = append(r.uncrashedStates, image.NewObservations(files, output))
+		}
+	}
+	return r.uncrashedStates
 }
 
 func newTimeError(timedPaths []string) error {

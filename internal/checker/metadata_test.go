@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/checker/observer"
 )
 
@@ -30,6 +31,7 @@ func varyManyFiles(damagedPath string, opensOnlyNewest bool) (runCount int, err 
 		}
 		return result, nil
 	}}
+	variation.inertReversals = map[digest.Hash]bool{}
 	variation.needsTrial = func(path string) bool { return path == damagedPath }
 	err = variation.varyMetadata(observer.Request{})
 	return runCount, err

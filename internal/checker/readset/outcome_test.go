@@ -59,13 +59,13 @@ func TestCheckerRunsOncePerDistinctObservation(t *testing.T) {
 	imageCount := 0
 	for state := range g.EnumerateStates() {
 		runner := runners[imageCount%len(runners)]
-		testutil.RequireValue(runner.CheckImage(t.Context(), state, runner.source.Build(state)))(t)
+		_ = testutil.RequireValue(runner.CheckImage(t.Context(), state, runner.source.Build(state)))(t)
 		imageCount++
 	}
 	if replayCount := sumReplayCounts(runners); replayCount != 2 || imageCount < 32 {
 		t.Errorf("%d runs for %d images, expected 2 for at least 32", replayCount, imageCount)
 	}
-	testutil.RequireValue(runners[0].AuditImage(t.Context(), g.NewSet(), runners[0].source.Build(g.NewSet())))(t)
+	_ = testutil.RequireValue(runners[0].AuditImage(t.Context(), g.NewSet(), runners[0].source.Build(g.NewSet())))(t)
 	if replayCount := sumReplayCounts(runners); replayCount != 3 {
 		t.Errorf("%d runs after an audit, expected 3", replayCount)
 	}

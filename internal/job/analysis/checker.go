@@ -40,6 +40,8 @@ const (
 	urgentRunCount, urgentUnitTime = 64, 2 * time.Second
 	// measuredRunCount is the number of runs, after the first, whose times decide the first division of a round.
 	measuredRunCount = 2
+	// One in observerAuditInterval samples runs the checker even if a run with equal observations is known.
+	observerAuditInterval = 3
 	// describeRunBudget lets a file have a million sizes.
 	describeRunBudget = 1 << 20
 	// maxCheckerPartCount bounds the children of one unit.
@@ -334,15 +336,17 @@ func (c *checkerUnit) replayCheckerSamples(pairs []persistence.Set) ([]sample, e
 	if c.spec.Execution > 0 {
 		return c.replaySamples(pairs)
 	}
-	c.isAuditingObserver = true
-	defer func() { c.isAuditingObserver = false }()
-	samples, err := c.replaySamples(pairs[1:])
-	if err != nil {
-		return nil, err
-	}
-	// One sample runs the checker as a user does, without a fork.
+	// The first sample runs the checker as a user does, without a fork.
 	verdict, err := c.replayOnDisk(protocol.ReplayRequest{Set: pairs[0]})
-	return slices.Insert(samples, 0, sample{pairs[0], verdict}), err
+	samples := []sample{{pairs[0], verdict}}
+	defer func() { c.isAuditingObserver = false }()
+	for index := 1; err == nil && index < len(pairs); index++ {
+		c.isAuditingObserver = index%observerAuditInterval == 1
+		var replayed []sample
+		replayed, err = c.replaySamples(pairs[index : index+1])
+		samples = append(samples, replayed...)
+	}
+	return samples, err
 }
 
 // installReplays makes the explanation and the audit run the checker. If the target passes every crash, shrinking needs no recovery.
