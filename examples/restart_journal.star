@@ -17,6 +17,7 @@ def run(io, rank):
     io.unlink("/journal")
 
 def restart(io):
+    io.syncfs()  # A killed job may have left the journal unsynced.
     if not io.exists("/journal"):
         return
     if io.holds("/journal", 0, get_state(io, "new")):

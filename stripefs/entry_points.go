@@ -35,6 +35,11 @@ func (s *Session) SyncDirectory(name string) error {
 	return s.enterCall(instrument.Call{Name: "fsync_dir", Path: name}, func(*instrument.Call) error { return sessionCalls{s}.SyncDirectory(name) })
 }
 
+// SyncFileSystem makes every call of any rank that has returned durable.
+func (s *Session) SyncFileSystem() error {
+	return s.enterCall(instrument.Call{Name: "syncfs", Path: "/"}, func(*instrument.Call) error { return sessionCalls{s}.SyncFileSystem() })
+}
+
 // Rename atomically renames a file or directory.
 func (s *Session) Rename(oldPath, newPath string) error {
 	details := instrument.Call{Name: "rename", Path: oldPath, NewPath: path.Clean(newPath)}
@@ -167,7 +172,7 @@ func (s *Session) AddMissingIDs(details *instrument.Call) error {
 	if details.FileID != 0 {
 		return nil
 	}
-	if details.Name != "fsync_dir" && details.Path != details.NewPath {
+	if details.Name != "fsync_dir" && details.Name != "syncfs" && details.Path != details.NewPath {
 		return fmt.Errorf("the build has returned from %s of %s %w", details.Name, details.Path, ErrUntracedChange)
 	}
 	named, err := s.client.LookupPath(details.Path)

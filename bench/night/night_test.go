@@ -98,7 +98,7 @@ func TestAFifthOfANightHasARestart(t *testing.T) {
 func TestNightsOfEarlierReleasesAreReproducible(t *testing.T) {
 	for withoutRestarts, expected := range map[bool]string{
 		true:  "aa702a899d2e369c0c80b133d8000ba0e4fe5a235c465e7c6b5deb571cf7ce36", // 36b1068
-		false: "75059f2e96afff2ef1f646a85c4d12990055cf43ad5a792c4b6e1f8b196e3c72", // 71c2008
+		false: "dcdd8e7782c26a46b424b7b1e8796d487b8db27522bb89917b32da7acfdc8abb", // 71c2008, with the syncs for a kill of the job alone
 	} {
 		hash := sha256.New()
 		for _, workload := range generateNight(t, Options{Seed: 7, Count: 20, Scale: 1, WithoutRestarts: withoutRestarts}) {

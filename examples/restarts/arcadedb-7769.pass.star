@@ -52,6 +52,7 @@ def run(io, rank):
     remove_temporary_files(io)
 
 def restart(io):
+    io.syncfs()
     if io.exists("/db/download-complete"):
         install_snapshot(io)
     remove_temporary_files(io)

@@ -41,6 +41,7 @@ def run(io, rank):
         io.close(file)
 
 def restart(io):
+    io.syncfs()
     data = io.read_file("/db/wal")
     is_valid = len(data) > 8 and decode_u32(data[:4]) == io.crc32c(data[4:])
     if is_valid:

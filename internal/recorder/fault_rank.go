@@ -125,7 +125,7 @@ func (t *tracedRank) isPolling() bool {
 	if t.hasLastCall {
 		name, hasFailed := strings.CutPrefix(r.trace.Calls[t.lastCall].Name, trace.FailedPrefix)
 		takesHandle, isChange := slices.Contains([]string{"write", "truncate", "fsync"}, name), slices.Contains(changeNames, name)
-		if takesHandle || name == "barrier" || !hasFailed && (isChange || name == "fsync_dir") {
+		if takesHandle || name == "barrier" || !hasFailed && (isChange || name == "fsync_dir" || name == "syncfs") {
 			return false
 		}
 	}

@@ -79,7 +79,9 @@ func (n objectNames) addFootprint(step *schedule.Step, footprint instrument.Foot
 		}
 		step.Journals = append(step.Journals, n.getCanonicalID(id))
 	}
-	if footprint.SyncedID != 0 {
+	if footprint.SyncsAll {
+		step.SyncedObject = schedule.AllObjects
+	} else if footprint.SyncedID != 0 {
 		step.SyncedObject = n.getCanonicalID(footprint.SyncedID)
 	}
 }

@@ -11,6 +11,18 @@ import (
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
 type RestartPlacement struct{ servers assignment }
 
+// RepeatPlacement returns the placement of the directories and files of t.
+func RepeatPlacement(p instrument.Placement, t *Trace) RestartPlacement {
+	return RestartPlacement{BuildAssignment(p, t, nil)}
+}
+
+// Override returns r with the servers that other selects.
+func (r RestartPlacement) Override(other RestartPlacement) RestartPlacement {
+	servers := maps.Clone(r.servers)
+	maps.Copy(servers, other.servers)
+	return RestartPlacement{servers}
+}
+
 // ListRestartPlacements returns the further placements of the job that RecordRestart has recorded as t. With t, they
 // put any two new directories on the first two servers in all four ways, and so apart from and together with each old one.
 // Any two are also together and apart from any third, if t renames across directories, or up to tripleDirectoryLimit with isExhaustive.

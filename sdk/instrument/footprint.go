@@ -36,6 +36,8 @@ type Footprint struct {
 	// ChangedIDs are the objects whose syncs make the request durable, and SyncedID, unless 0, is one that it syncs.
 	ChangedIDs []uint64
 	SyncedID   uint64
+	// SyncsAll means that the request, with the others of its exchange, syncs every object.
+	SyncsAll bool
 	// IsVolatile is whether no crash can expose the changes, as after a truncate to the present size.
 	IsVolatile bool
 	// CreatedID, unless 0, is the ID of a new object, whose name is CreatedEntry.

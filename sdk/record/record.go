@@ -64,6 +64,11 @@ func RecordExecutions( //nolint:revive // It is the counterpart of Record.
 // RestartPlacement selects the servers of the directories and files that a restart creates. The zero value selects none.
 type RestartPlacement = recorder.RestartPlacement
 
+// RepeatPlacement returns the placement of the directories and files of t.
+func RepeatPlacement(placement instrument.Placement, t *Trace) RestartPlacement {
+	return recorder.RepeatPlacement(placement, t)
+}
+
 // ListRestartPlacements returns the further placements of the job that RecordRestart has recorded as t. isExhaustive adds
 // those that separate any three directories.
 func ListRestartPlacements(placement instrument.Placement, t *Trace, isExhaustive bool) []RestartPlacement {

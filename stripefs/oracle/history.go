@@ -207,7 +207,7 @@ func (h *history) indexCreation(_ int, call *trace.Call) error {
 func (h *history) indexSync(_ int, call *trace.Call) error {
 	var directoryIDs []uint64
 	switch {
-	case call.Name == syncAllCall:
+	case call.Name == "syncfs":
 		for _, target := range h.objectList {
 			target.syncs.addCall(call)
 		}

@@ -14,9 +14,6 @@ import (
 	"lakemoor.example/crashcut/stripefs"
 )
 
-// syncAllCall is the name of a traced stripefs.Client.SyncAll.
-const syncAllCall = "sync_all"
-
 // checkedClient uses a restarted cluster, and keeps its snapshot equal to what the calls must produce.
 // After the first error it does nothing.
 type checkedClient struct {
@@ -176,9 +173,7 @@ func (c *checkedClient) syncDirectory(name string) {
 }
 
 func (c *checkedClient) syncAll() {
-	c.runCall("/", (*stripefs.Client).SyncAll, func() error {
-		return c.session.TraceCall(record.Call{Name: syncAllCall}, func(*record.Call) error { return c.session.GetClient().SyncAll() })
-	})
+	c.runCall("/", (*stripefs.Client).SyncAll, c.session.SyncFileSystem)
 }
 
 func (c *checkedClient) renamePath(oldPath, newPath string) {

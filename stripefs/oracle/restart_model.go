@@ -120,6 +120,8 @@ func (m *sequentialModel) predictSuccess(call *record.Call) (isValid, isKnown bo
 		return named.isFile(), true
 	case "rmdir":
 		return named.isDirectory() && named != m.root && len(named.children) == 0, true
+	case "syncfs":
+		return true, true
 	case "fsync_dir":
 		return named.isDirectory(), true
 	case "rename":

@@ -30,10 +30,12 @@ type historyRank struct {
 	session *stripefs.Session
 	// files holds the open files by trace.HistoryCall.FileID.
 	files map[int]*stripefs.File
+	// layout is that of the next create.
+	layout stripefs.Layout
 }
 
 func newHistoryRank(rank record.Rank) *historyRank {
-	return &historyRank{stripefs.NewSession(rank), map[int]*stripefs.File{}}
+	return &historyRank{stripefs.NewSession(rank), map[int]*stripefs.File{}, stripefs.GetDefaultLayout()}
 }
 
 func newHistoryExecutor(rank record.Rank) func(*trace.HistoryCall) error {
@@ -44,7 +46,7 @@ func (r *historyRank) executeCall(call *trace.HistoryCall) (err error) {
 	file := r.files[call.FileID]
 	switch r.session.SetNextSite(call.Site); call.Name {
 	case "create":
-		r.files[call.FileID], err = r.session.Create(call.Path, stripefs.GetDefaultLayout())
+		r.files[call.FileID], err = r.session.Create(call.Path, r.layout)
 		return err
 	case "open":
 		r.files[call.FileID], err = r.session.Open(call.Path)
@@ -59,6 +61,8 @@ func (r *historyRank) executeCall(call *trace.HistoryCall) (err error) {
 		return r.session.Rename(call.Path, call.NewPath)
 	case "fsync_dir":
 		return r.session.SyncDirectory(call.Path)
+	case "syncfs":
+		return r.session.SyncFileSystem()
 	case "mark":
 		r.session.Mark(call.Path)
 		return nil

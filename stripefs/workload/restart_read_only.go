@@ -22,6 +22,9 @@ var ChangingMethodNames = []string{"checkpoint", "create", "mkdir", "rename", "r
 func RunReadOnlyRestart(function *starlark.Function, argumentLists []starlark.Tuple, view fsview.View, observeResult func(starlark.Value)) error {
 	methods := map[string]script.Method[fsview.View]{
 		"open": openInView, "read": readInView, "fsync_dir": syncDirectoryInView,
+		"syncfs": func(_ fsview.View, arguments script.Arguments) (starlark.Value, error) {
+			return starlark.None, arguments.Unpack()
+		},
 		"fsync": adaptViewHandleCall("fsync", false), "close": adaptViewHandleCall("close", true),
 	}
 	for _, name := range ChangingMethodNames {

@@ -105,7 +105,7 @@ var lifecycleMutants = append([]Mutant{
 		Name: "sync-all-skips-storage", Description: "SyncAll reaches only the metadata servers",
 		Edits:    newEdit("stripefs/client_names.go", "SyncAll", `ServerCount`, `MetadataServerCount`),
 		Workload: lifecycleFiles, Expected: FilesystemFinding,
-		Title: `durable data lost if \w+ in \w+Chunk is lost after sync_all returned`,
+		Title: `durable data lost if \w+ in \w+Chunk is lost after syncfs returned`,
 	},
 	{
 		Name: "short-stripe-ends-read", Description: "a read of several stripes stops at the first short chunk",

@@ -24,6 +24,9 @@ def restart(io):
         if name.startswith("log."):
             log = io.read_file("/state/" + name)
             if len(log) == 4 + block_size and log[:4] == encode_u32(io.crc32(log[4:])):
+                # A killed job may have left the log unsynced.
+                io.fsync(io.open("/state/" + name))
+                io.fsync_dir("/state")
                 file = io.open("/state/data." + name.removeprefix("log."))
                 io.write(file, 0, log[4:])
                 if bug != "unsynced_replay":

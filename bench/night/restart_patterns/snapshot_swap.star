@@ -46,6 +46,7 @@ def run(io, rank):
         io.barrier()
 
 def restart(io):
+    io.fsync_dir("/db")  # A killed job may have left the phase unsynced.
     if io.exists("/db/phase1"):
         create_backup(io, io.list_dir("/db/live"))
     if io.exists("/db/phase2"):

@@ -72,6 +72,7 @@ func initializeRestartModule() {
 		"write":    {[]string{"handle", "offset", "data"}, 1, (*evaluator).callWrite},
 		"read":     {[]string{"handle", "offset", "length"}, 3, (*evaluator).callRead},
 		"truncate": {[]string{"handle", "size"}, 1, (*evaluator).callTruncate},
+		"syncfs":   {nil, 0, (*evaluator).callSyncfs},
 		"for_each": {[]string{"items", "function"}, 0, (*evaluator).callForEachInOrder},
 		"for_each_name": {[]string{"path", "function"}, 1, func(e *evaluator, arguments []value) value {
 			names, _ := checker{e}.ListDirectory(e.requirePath(arguments[0])) // It raises its errors.
@@ -118,7 +119,11 @@ func (p *Program) EvaluateRestart(
 		}
 		if options.Crash != nil {
 			e.restart.log = &changeLog{edits: map[fsview.Node][]loggedEdit{}}
+			if visible := options.Crash.GetVisibleFiles(); visible != nil {
+				e.call.View = fsview.View{Context: call.View.Context, FileSystem: visible, Scope: visibleScope}
+			}
 			requireFlow(e.iterateValue(indexes, restartRank))
+			e.selectView(call.View)
 			e.crashRestart()
 			e.stepCount = 0
 		}

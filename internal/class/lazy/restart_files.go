@@ -63,6 +63,11 @@ func (e *evaluator) callFsync(arguments []value) value {
 	return e.finishCall(handle.path, false)
 }
 
+func (e *evaluator) callSyncfs([]value) value {
+	e.logChange(changelog.Change{Kind: changelog.Sync})
+	return starlark.None
+}
+
 func (e *evaluator) callClose(arguments []value) value {
 	handle := e.requireHandle(arguments[0], false)
 	handle.isClosed = e.Or(handle.isClosed, e.getSelector())

@@ -136,6 +136,18 @@ func (e *evaluator) logEdit(file fsview.Node, changed edit, oldLength number, sn
 	log.edits[file] = append(log.edits[file], logged)
 }
 
+// visibleScope is the fsview.View.Scope of changelog.Crash.GetVisibleFiles.
+const visibleScope = "visible/"
+
+// selectView makes view the stored files of all further calls.
+func (e *evaluator) selectView(view fsview.View) {
+	if view.Scope != e.call.View.Scope {
+		e.call.View = view
+		clear(e.files)
+		clear(e.listings)
+	}
+}
+
 // crashRestart replaces the overlay by the files that any crash during or after the logged calls leaves.
 // It ends the flow if those are the files of the first crash.
 func (e *evaluator) crashRestart() {
@@ -149,7 +161,7 @@ func (e *evaluator) crashRestart() {
 	r.Crash.DecideChanges(e.Symbolic, e.call.View.FileSystem, log.changes)
 	e.chargeWork(forkWork * len(log.changes))
 	// A Filter also has to see the paths of the check.
-	e.endFlowIf(len(overlay.entries)+len(log.files) == 0 && e.call.Filter == nil)
+	e.endFlowIf(len(overlay.entries)+len(log.files) == 0 && e.call.Filter == nil || r.Crash.IsVoid())
 
 	finalVersions, finalContents := overlay.versions, overlay.contents
 	overlay.entries, overlay.versions, overlay.contents = map[string]map[string]value{}, map[string][]fileVersion{}, map[string]*text{}
@@ -180,7 +192,11 @@ func (e *evaluator) crashVersions(file fsview.Node, edits []loggedEdit, final []
 	initial, isChanged, mayLoseChange := overlay.listVersions(file)[0], e.Or(executions...), e.Or(lossConditions...)
 	initial.condition = isChanged.Not()
 	var torn *text
-	switch content := e.openContent(initial.node); {
+	content := e.openContent(initial.node)
+	if uncut, isFound := e.restart.Crash.FindUncutNode(file); isFound {
+		content = e.openContent(uncut).getSubtext(0, content.length)
+	}
+	switch {
 	case !hasEncodedEdit(edits): // The torn version has the final ones too, and a reader then forks less.
 		torn, mayLoseChange = e.buildTornContent(file, content, edits), always
 	case e.fillsFirstSector(file, content, edits):

@@ -186,6 +186,12 @@ func (e *evaluator) crashSectors(start int64, initial *text, edits []loggedEdit,
 		}
 		// A cut that leaves the sector of a snapshot adds no state.
 		hasLaterWriteBelow, hasLaterChangeAbove, hasTruncate, exposingEdit := false, false, false, edits[0]
+		// The unsynced changes of a killed job are earlier edits too.
+		followsKill := crash.GetVisibleFiles() != nil
+		if followsKill {
+			hasLaterChangeAbove = mayEnd != never && end < writtenEnds[len(writtenEnds)-1]
+			_, hasTruncate = crash.FindUncutNode(edits[0].data.Object)
+		}
 		for index, logged := range edits {
 			isAbove := logged.end.maximum > end
 			if mayEnd != never {
@@ -198,7 +204,7 @@ func (e *evaluator) crashSectors(start int64, initial *text, edits []loggedEdit,
 			if isEnd := e.testEqualNumber(logged.end, end); isEnd != never {
 				mayEnd = e.Or(mayEnd, e.And(logged.data.Selector, logged.data.IsExecuted, isEnd, hasZeroTail(snapshots[index])))
 				if logged.isTruncate || hasTruncate { // The sector may still hold what the truncate has removed.
-					hasLaterWriteBelow, hasLaterChangeAbove = hasLaterWriteBelow || index > 0, true
+					hasLaterWriteBelow, hasLaterChangeAbove = hasLaterWriteBelow || index > 0 || followsKill, true
 				}
 			}
 			hasTruncate = hasTruncate || logged.isTruncate

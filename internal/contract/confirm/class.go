@@ -21,6 +21,8 @@ type classIndex struct {
 	graph     *graph.Graph
 	placement instrument.Placement
 	rootID    uint64
+	// isJobKill is that of the suspects.
+	isJobKill bool
 	// predecessors has the direct ones of each step, with program order and barriers.
 	predecessors [][]int
 	// laterNodes has, for each step, the first beginning, return or mark of its rank that implies it, or noNode.

@@ -56,6 +56,7 @@ func (c *Confirmer) CountRefutations() int { return len(c.refutedCubes) }
 // ResolveSuspect reports whether each crash of suspect is refuted, or has a cause that a recorded execution has too.
 func (c *Confirmer) ResolveSuspect(suspect Suspect) (isResolved bool, err error) {
 	table := c.index.graph.Table
+	c.index.isJobKill = suspect.IsJobKill
 	for _, sample := range suspect.Samples {
 		if _, err := c.resolveModel(suspect, sample, guard.True); err != nil {
 			return false, err

@@ -68,8 +68,9 @@ type step struct {
 	hasReturned bool
 	// isRestart means that the step runs between two crashes. It forces only other such steps.
 	isRestart bool
-	// synced is what the step makes durable.
-	synced []syncTarget
+	// synced is what the step makes durable, unless it syncsAll.
+	synced   []syncTarget
+	syncsAll bool
 }
 
 func (s *step) hasLoss() bool {

@@ -107,6 +107,9 @@ func (x *classIndex) addCall(p *problem, callIndex int, view crashView) {
 		hasReturned := view.model > guaranteedServers || view.included.Contains(x.graph.GetEventNode(call.End))
 		current.hasReturned = current.hasReturned || hasReturned
 		isSync := call.Name == "fsync" || call.Name == "fsync_dir"
+		if call.Name == "syncfs" && hasReturned && (view.model > guaranteedServers || requestIndex == 0) {
+			current.syncsAll = true
+		}
 		if isSync && hasReturned && (view.model > guaranteedServers || requestIndex == 0) {
 			current.synced = []syncTarget{{call.FileID, wholeObject}}
 		}
@@ -132,12 +135,19 @@ func (x *classIndex) addCall(p *problem, callIndex int, view crashView) {
 	}
 }
 
-// addRestart adds steps that share only the placement with the others.
+// addRestart adds steps that share only the placement with the others. After a kill of the job, they also force the others.
 func (x *classIndex) addRestart(p *problem, changes []secondcrash.Change, model serverModel) {
+	part := restartPart
+	if x.isJobKill {
+		part = wholeObject
+	}
 	for index, c := range changes {
-		added, targets := step{isRestart: true, hasReturned: true}, listSyncTargets(c.DirectoryIDs, restartPart)
+		added, targets := step{isRestart: !x.isJobKill, hasReturned: true}, listSyncTargets(c.DirectoryIDs, part)
 		if index > 0 {
 			added.predecessors = []int{len(p.steps) - 1}
+		}
+		for earlier := 0; x.isJobKill && index == 0 && earlier < len(p.steps); earlier++ {
+			added.predecessors = append(added.predecessors, earlier)
 		}
 		locations := x.locateDirectories(c.DirectoryIDs)
 		if c.FileID != 0 && model == dataJournals && x.placement.StorageCount > 0 {

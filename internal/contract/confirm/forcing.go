@@ -11,7 +11,7 @@ type durableChange struct {
 
 // listDurableChanges returns the changes that persist in candidate regardless of later changes, the latest first.
 func (p *problem) listDurableChanges(candidate solution) (changes []durableChange) {
-	nextSyncs := map[syncTarget]int{}
+	nextSyncs, nextSyncOfAll := map[syncTarget]int{}, -1
 	hasNextSync := func(target syncTarget) bool {
 		_, exists := nextSyncs[target]
 		return exists
@@ -26,10 +26,15 @@ func (p *problem) listDurableChanges(candidate solution) (changes []durableChang
 				c.reason = []literal{{first: c.locations[0], second: c.locations[1]}}
 			case syncIndex >= 0:
 				c.reason = []literal{{earlier: stepIndex, later: nextSyncs[c.syncTargets[syncIndex]]}}
+			case nextSyncOfAll >= 0:
+				c.reason = []literal{{earlier: stepIndex, later: nextSyncOfAll}}
 			default:
 				continue
 			}
 			changes = append(changes, c)
+		}
+		if current.syncsAll {
+			nextSyncOfAll = stepIndex
 		}
 		for _, target := range current.synced {
 			nextSyncs[target] = stepIndex

@@ -18,6 +18,8 @@ type Assertion struct {
 	Layer          task.Layer
 	Damage, Source string
 	IsSecondCrash  bool
+	// IsJobKill means that the first of the two crashes is a kill of the job alone.
+	IsJobKill bool
 }
 
 // GetAssertion returns the assertion that failure breaks after one crash.

@@ -30,6 +30,8 @@ func (x *classIndex) listLengthSyncs(cube guard.Cube, writeIndex int, c locatedC
 		isCutting := (call.Name == "truncate" || call.Name == "create") && call.Offset <= c.offset
 		precedesCall := func(node persistence.Node) bool { return x.graph.Precedes(node, x.graph.GetEventNode(call.Begin)) }
 		switch {
+		case call.Name == "syncfs" && call.Begin != trace.None && !slices.ContainsFunc(cube.Out, precedesCall):
+			syncs = append(syncs, int32(index))
 		case call.FileID != x.Trace.Calls[writeIndex].FileID:
 		case call.Begin == trace.None:
 			isNeeded = isCutting || isNeeded && !isCovering
@@ -61,6 +63,9 @@ func (x *classIndex) listLengthSyncs(cube guard.Cube, writeIndex int, c locatedC
 // selectLengthSyncs returns syncs under which the data that cube needs can survive, as far as a greedy choice finds
 // them. isRefuted means that there is none for some data, regardless of the other choices.
 func (x *classIndex) selectLengthSyncs(cube guard.Cube, model serverModel) (selected []lengthSync, isRefuted bool) {
+	if x.isJobKill { // A sync of restart can store the length.
+		return nil, false
+	}
 	mayBeSolvable := func(syncs ...lengthSync) bool {
 		p, _ := x.buildProblem(cube, syncs, model)
 		_, answer := p.solveConstraints()

@@ -2,6 +2,7 @@ package graph
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 )
@@ -91,6 +92,9 @@ func hasReturnedAtEnd(syncs []*call, c *call) bool {
 // everyCallID is the key under which a syncIndex has all calls that make no other call.
 const everyCallID = 0
 
+// everyObjectID is the key under which it has the calls of syncfs.
+const everyObjectID = math.MaxUint64 - 1
+
 // listSyncedIDs returns the file or the directories that must all be synced to make c durable.
 func (c *call) listSyncedIDs() []uint64 {
 	switch {
@@ -115,7 +119,10 @@ func (h *history) assignGroups() {
 		if c.isSetup() || c.hasChildren {
 			continue
 		}
-		if index.addSync(everyCallID, c); c.isSync() {
+		index.addSync(everyCallID, c)
+		if c.Name == "syncfs" {
+			index.addSync(everyObjectID, c)
+		} else if c.isSync() {
 			index.addSync(c.FileID, c)
 		} else if c.Name == "sync_range" {
 			rangeSyncs[c.FileID] = append(rangeSyncs[c.FileID], c)
@@ -133,6 +140,9 @@ func (h *history) assignGroups() {
 		syncs := index.findSyncs(objectIDs[0], c)
 		if len(objectIDs) > 1 {
 			syncs = index.intersectSyncs(syncs, index.findSyncs(objectIDs[1], c))
+		}
+		if len(index[everyObjectID]) > 0 {
+			syncs = keepEarliest(append(syncs, index.findSyncs(everyObjectID, c)...))
 		}
 		// A sync_range forces the size too, but a group has all changes of a call or none.
 		if c.Name == "write" && len(rangeSyncs[c.FileID]) > 0 {

@@ -2,6 +2,7 @@ package graph
 
 import (
 	"strconv"
+	"strings"
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -72,8 +73,16 @@ func (f fileSystem) SpawnForEachName(context task.Context, phase, keyPrefix stri
 }
 
 func (f fileSystem) OpenFile(node fsview.Node) *fsview.File {
-	reader := fileReader{f.Graph, f.history.files[getID(node)]}
-	opened := fsview.NewFile(node.Handle, reader.file.pieceSize, reader)
+	if handle, isUncut := strings.CutPrefix(node.Handle, uncutPrefix); isUncut {
+		return f.openFileWithKey(f.history.files[getID(fsview.Node{Handle: handle})].buildUncutFile(), node.Handle)
+	}
+	return f.openFileWithKey(f.history.files[getID(node)], node.Handle)
+}
+
+// openFileWithKey returns a file whose queries are cached under key.
+func (f fileSystem) openFileWithKey(stored *file, key string) *fsview.File {
+	reader := fileReader{f.Graph, stored}
+	opened := fsview.NewFile(key, reader.file.pieceSize, reader)
 	opened.ListSectorCases = reader.getPieceCases
 	return opened
 }

@@ -18,6 +18,7 @@ type Graph struct {
 	*persistence.Graph
 	Table   *guard.Table
 	history *history
+	edges   []Edge
 	// comparisons has the conditions of CompareSectors by key.
 	comparisons map[string]guard.Guard
 }
@@ -38,7 +39,7 @@ func BuildWith(recorded *trace.Trace, edges []Edge, build func(*trace.Trace) (*p
 	if err != nil {
 		return nil, err
 	}
-	g, e := &Graph{history: h, comparisons: map[string]guard.Guard{}}, newEncoder(h)
+	g, e := &Graph{history: h, edges: edges, comparisons: map[string]guard.Guard{}}, newEncoder(h)
 	if g.Graph, err = build(e.encodeTrace(edges)); err != nil {
 		return nil, fmt.Errorf("contract graph: %w", err)
 	}

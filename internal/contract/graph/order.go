@@ -62,7 +62,7 @@ type call struct {
 }
 
 func (c *call) isSetup() bool     { return c.phase < 0 }
-func (c *call) isSync() bool      { return c.Name == "fsync" || c.Name == "fsync_dir" }
+func (c *call) isSync() bool      { return c.Name == "fsync" || c.Name == "fsync_dir" || c.Name == "syncfs" }
 func (c *call) isTruncate() bool  { return c.Name == "truncate" || c.Name == "create" && !c.Created }
 func (c *call) isCreation() bool  { return c.Name == "mkdir" || c.Name == "create" && c.Created }
 func (c *call) isRemoval() bool   { return c.Name == "unlink" || c.Name == "rmdir" }

@@ -21,6 +21,7 @@ import (
 func getAssertion(found report.Finding) confirm.Assertion {
 	assertion := confirm.GetAssertion(task.Failure{Layer: task.Layer(found.Layer), Damage: found.Damage, Message: found.Message})
 	assertion.IsSecondCrash = found.Crash == nil || found.Crash.Restart != nil
+	assertion.IsJobKill = slices.Contains(found.Assumptions, assumption.WriteBackRule)
 	return assertion
 }
 
@@ -68,6 +69,9 @@ func (e *evaluation) addErrorAssumption() {
 
 // completeAssumptions adds the contribution without which the assumptions would leave a failure of suspect.
 func (e *evaluation) completeAssumptions(confirmer *confirm.Confirmer, suspect confirm.Suspect) {
+	if suspect.IsJobKill {
+		return // assumption.WriteBackRule excludes all its failures.
+	}
 	if len(e.ListAssumptions()) == 0 || e.isFixTrial() || e.getKnowledge().rejectsAllRules() {
 		return // The job has no finding of the program, or no rules accept it.
 	}

@@ -34,6 +34,8 @@ type Item struct {
 	// IsSecondCrash selects the pairs of crashes, for Ranks or else for all ranks.
 	IsSecondCrash bool
 	Ranks         []int
+	// IsJobKill selects the pairs that begin with a kill of the job alone, in place of the others.
+	IsJobKill bool
 	// Cases, unless nil, selects a part of those pairs.
 	Cases *secondcrash.CaseSet
 	// PassingCrashes encodes the domain of secondcrash.EvaluateContract. Each unit decodes all items, and needs few domains.
@@ -184,5 +186,8 @@ type Facts struct {
 
 // isSettled reports whether item would only confirm known failures, whose assumptions need no completion. It then stays true.
 func (k Knowledge) isSettled(item Item, isFixTrial bool) bool {
+	if item.IsJobKill && k.needsNoJobKills(isFixTrial) {
+		return true
+	}
 	return item.FailingAssertions != nil && !k.lacksAssertion(item) && (isFixTrial || k.rejectsAllRules())
 }

@@ -131,8 +131,7 @@ func (e *evaluation) needsGuarantees(table *guard.Table, leaves []explore.Leaf) 
 	suspects, limits := confirm.GroupLeaves(table, leaves)
 	for _, suspect := range suspects {
 		added := e.item
-		suspect.IsSecondCrash = added.IsSecondCrash
-		added.IsKnownClass, added.Latent = true, &suspect.Assertion
+		added.IsKnownClass, added.Latent = true, new(added.qualifyAssertion(suspect.Assertion))
 		e.LatentItems = append(e.LatentItems, added)
 	}
 	e.HasLatentLimit = len(limits) > 0
@@ -153,15 +152,18 @@ func (e *evaluation) evaluateWithGuarantees() error {
 func (e *evaluation) explainLatentPairs(pairs *secondcrash.Evaluation) {
 	candidates, _ := pairs.ListCandidates()
 	for _, candidate := range candidates {
-		failure, assertion := candidate.Failure, confirm.GetAssertion(candidate.Failure)
-		if assertion.IsSecondCrash = true; assertion != *e.item.Latent {
+		failure := candidate.Failure
+		if e.item.qualifyAssertion(confirm.GetAssertion(failure)) != *e.item.Latent {
 			continue
 		}
 		found := report.LatentFinding{
 			Layer: string(failure.Layer), Title: "second crash after a restart: " + failure.Damage, Message: failure.Message,
 			Fix: "Call fsync_dir in run after each change to a name that restart relies on.",
 		}
-		if lost, last := pairs.FindOrdering(candidate); lost != nil {
+		if e.item.IsJobKill {
+			found.Title = finding.JobKillTitlePrefix + failure.Damage
+			found.Fix = finding.JobKillFix
+		} else if lost, last := pairs.FindOrdering(candidate); lost != nil {
 			first, second := secondcrash.DescribeCall(lost), secondcrash.DescribeCall(last)
 			found.Title += " if " + first.Call + " is lost (" + first.Path + ")"
 			found.Orderings = []report.Ordering{{Kind: report.Order, First: first, Second: second}}

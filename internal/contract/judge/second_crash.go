@@ -11,6 +11,8 @@ import (
 	"lakemoor.example/crashcut/internal/contract/confirm"
 	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/contract/secondcrash"
+	"lakemoor.example/crashcut/internal/result/assumption"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -19,7 +21,14 @@ const pairWorkFactor = 8
 
 func isRestart(phase task.Phase) bool { return phase.Layer == task.Application && phase.AllowsWrites }
 
-// addSecondCrashItems adds one item per group of ranks, for the first crashes outside suspects.
+// qualifyAssertion returns assertion for the crashes of item.
+func (item Item) qualifyAssertion(assertion confirm.Assertion) confirm.Assertion {
+	assertion.IsSecondCrash = item.IsSecondCrash
+	assertion.IsJobKill = item.IsJobKill
+	return assertion
+}
+
+// addSecondCrashItems adds two items per group of ranks, for the first crashes outside suspects.
 func (e *evaluation) addSecondCrashItems(g *graph.Graph, suspects []confirm.Suspect) {
 	var failing []guard.Guard
 	for _, suspect := range suspects {
@@ -40,8 +49,12 @@ func (e *evaluation) addSecondCrashItems(g *graph.Graph, suspects []confirm.Susp
 	}
 	e.EvaluationWork += work
 	item.PassingCrashes = codec.MustMarshal(g.Table.Export([]guard.Guard{passing}))
-	for _, item.Ranks = range groups {
-		e.Items, item.DefersConfirmation = append(e.Items, item), true
+	for _, item.IsJobKill = range []bool{false, true} {
+		for index, ranks := range groups {
+			item.Ranks = ranks
+			item.DefersConfirmation = index > 0 || item.IsJobKill
+			e.Items = append(e.Items, item)
+		}
 	}
 }
 
@@ -53,7 +66,11 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	if e.item.Latent != nil || e.item.FailingAssertions != nil {
 		options.WorkBudget = 0
 	}
-	pairs, err := secondcrash.EvaluateContract(e.class.Trace, e.class.Edges, func(g *graph.Graph) []task.Phase {
+	evaluatePairs := secondcrash.EvaluateContract
+	if e.item.IsJobKill {
+		evaluatePairs = secondcrash.EvaluateJobKills
+	}
+	pairs, err := evaluatePairs(e.class.Trace, e.class.Edges, func(g *graph.Graph) []task.Phase {
 		phases, _ := e.buildPhases(g)
 		return phases
 	}, passing, e.item.Cases, options)
@@ -85,8 +102,12 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	}
 	confirmation := e.item
 	for index := range suspects {
-		suspects[index].IsSecondCrash, suspects[index].Pairs = true, pairs
+		suspects[index].Assertion = e.item.qualifyAssertion(suspects[index].Assertion)
+		suspects[index].Pairs = pairs
 		confirmation.FailingAssertions = append(confirmation.FailingAssertions, suspects[index].Assertion)
+	}
+	if e.item.IsJobKill && len(suspects) > 0 && e.requireWriteBack(suspects) {
+		return nil
 	}
 	if confirmation.DefersConfirmation = false; e.item.DefersConfirmation && len(suspects) > 0 {
 		e.Items = append(e.Items, confirmation)
@@ -96,6 +117,35 @@ func (e *evaluation) evaluateSecondCrashes(options explore.Options) error {
 	e.addSamples(pairs, suspects)
 	e.EvaluationWork += pairs.MeasureWork() - decidedWork
 	return e.resolveSuspects(pairs.Graph, suspects)
+}
+
+// requireWriteBack reports whether the job has a finding without a kill of the job alone, whose cause usually breaks suspects too.
+// They are then not confirmed, and that finding needs the rule that excludes them.
+func (e *evaluation) requireWriteBack(suspects []confirm.Suspect) bool {
+	known := e.getKnowledge()
+	index := slices.IndexFunc(known.Findings, func(found report.Finding) bool { return !getAssertion(found).IsJobKill })
+	hasOtherCause := slices.ContainsFunc(known.Causes, func(cause confirm.Cause) bool { return !cause.Assertion.IsJobKill })
+	if index >= 0 {
+		added := report.Contribution{FindingID: known.Findings[index].ID, Assumptions: []string{assumption.WriteBackRule}}
+		e.Contributions = append(e.Contributions, added)
+	} else if !hasOtherCause || !e.isFixTrial() {
+		return false
+	}
+	for _, suspect := range suspects {
+		if cause := (confirm.Cause{Assertion: suspect.Assertion}); !slices.Contains(known.Causes, cause) {
+			known.Causes = append(known.Causes, cause)
+		}
+	}
+	return true
+}
+
+// needsNoJobKills reports whether the failures of further kills of the job alone would add no finding and no rule.
+func (k Knowledge) needsNoJobKills(isFixTrial bool) bool {
+	causeCounts := map[bool]int{}
+	for _, cause := range k.Causes {
+		causeCounts[cause.Assertion.IsJobKill]++
+	}
+	return causeCounts[false] > 0 && (causeCounts[true] > 0 || isFixTrial || k.rejectsAllRules())
 }
 
 // addSamples gives each suspect whose assertion is not yet known to fail one pair per cause.

@@ -14,7 +14,7 @@
 //
 // A script's restart has no representatives. Package secondcrash evaluates all its pairs of crashes, and steps 3 and 4
 // reproduce the failing ones and audit a few others (script_restart.go). Where the ranks are independent, their first crashes
-// are explored in groups (rank_exploration.go), and so are their pairs.
+// are explored in groups (rank_exploration.go), and so are their pairs. job_kill.go adds the pairs that begin with a kill of the job alone.
 //
 // The package also continues a check past its known failures, to find those that they hide (masked.go).
 package lifecycle

@@ -207,6 +207,10 @@ func (s *search) attributeToRecovery(second *secondTrace, found *report.Finding)
 
 // addSecondCrashFinding reports found, a finding of the second trace, as one of the first.
 func (s *search) addSecondCrashFinding(second *secondTrace, found report.Finding) {
+	if second.scenario.FollowsJobKill {
+		s.addJobKillFinding(second, found)
+		return
+	}
 	finding.BindToWorkload(s.graph.Trace, &found)
 	if !s.admitFailure(second.firstCrash, second.scenario, found) {
 		return

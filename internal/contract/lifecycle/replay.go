@@ -10,7 +10,9 @@ import (
 	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/disk"
+	"lakemoor.example/crashcut/sdk/fsview"
 	"lakemoor.example/crashcut/sdk/task"
+	"lakemoor.example/crashcut/sdk/trace"
 )
 
 // secondImageName is the subdirectory of a replay's directory that receives the image of the second crash.
@@ -20,6 +22,8 @@ const secondImageName = "second-crash"
 type Runner struct {
 	// WithdrawGuarantees precedes each use of the guarantees in the trace, and may remove some.
 	WithdrawGuarantees func()
+	// BuildClientPhases is that of the target. Without it, no kill of the job alone is judged.
+	BuildClientPhases func(t trace.Indexed, files fsview.FileSystem) (phases []task.Phase, isComplete bool)
 
 	graph   *persistence.Graph
 	program task.Program

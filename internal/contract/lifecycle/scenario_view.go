@@ -22,7 +22,7 @@ type scenarioView struct {
 
 // selectRanks returns scenario for ranks, or for all ranks if that is nil.
 func (r *Runner) selectRanks(scenario *task.Scenario, ranks []int) *scenarioView {
-	if scenario.FollowsDeviation { // Its failures are those of the script.
+	if scenario.FollowsDeviation || scenario.FollowsJobKill { // Its failures are those of the script.
 		scenario = new(*scenario)
 		scenario.IsScriptRestart = true
 	}

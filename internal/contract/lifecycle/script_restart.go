@@ -30,8 +30,8 @@ const (
 	damagedFilesCost = 2_000_000
 	// secondCrashPrefix precedes the task.LimitError.Reason of a limit that follows the first crash.
 	secondCrashPrefix = "after a second crash, "
-	// unconfirmedReason is that of a failure that no real execution has shown.
-	unconfirmedReason = secondCrashPrefix + "the contract permits a failure that the servers did not reproduce"
+	// unreproducedReason is that of a failure that no real execution has shown.
+	unreproducedReason = "the contract permits a failure that the servers did not reproduce"
 )
 
 func (r *Runner) findScriptRestart() *task.Scenario {
@@ -45,7 +45,7 @@ func isScriptRestart(scenario task.Scenario) bool { return scenario.IsScriptRest
 
 // SearchSecondCrashes returns the findings of the second crashes of the script's restart, after the first crashes that pass,
 // and their work. It considers only ranks, unless that is nil.
-// One finding can break several assertions. So an element with only the layer, damage and message follows for each.
+// One finding can break several assertions. So an element without a crash, with the layer, damage and message, follows for each.
 func (r *Runner) SearchSecondCrashes(ranks []int, runBudget int64) ([]report.Finding, explore.Work, error) {
 	s := r.newSearch(runBudget)
 	program := task.Program{Recovery: r.program.Recovery, Oracle: listApplicationPhases(r.program.Oracle)}
@@ -67,7 +67,7 @@ func (r *Runner) SearchSecondCrashes(ranks []int, runBudget int64) ([]report.Fin
 	findings := summary.Findings
 	for _, failure := range s.secondFailures {
 		if len(s.result.Findings) > 0 {
-			findings = append(findings, report.Finding{Layer: string(failure.Layer), Damage: failure.Damage, Message: failure.Message})
+			findings = append(findings, failure)
 		}
 	}
 	return findings, explored.Work + s.pairWork + workPerCost*s.explorationCost, cmp.Or(err, s.err)
@@ -91,7 +91,7 @@ func listBrokenAssertions(table *guard.Table, leaves []explore.Leaf) (failures [
 // searchScriptRestart judges each group of ranks, or leaves that to parts.
 func (s *search) searchScriptRestart(request protocol.LifecycleRequest) {
 	scenario, execution := s.findScriptRestart(), s.graph.Trace.Execution
-	isCovered := execution.IsDeferred() || request.IsRecordingBuild && execution.HasCoveredPairs()
+	isCovered := request.IsRecordingBuild && execution.HasCoveredPairs()
 	if scenario == nil || s.err != nil || isCovered && s.isFurtherExecution() {
 		return
 	}
@@ -212,6 +212,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	if s.result.HasDependentRanks = evaluation.HasDependentRanks; evaluation.HasDependentRanks {
 		return
 	}
+	defer s.searchJobKills(ranks)
 	s.summary.AddCoverage(explore.ConvertCoverage(evaluation.Coverage)...)
 	candidates, limits := evaluation.ListCandidates()
 	for _, limit := range limits {
@@ -272,7 +273,7 @@ func (s *search) confirmCandidates(scenario *scenarioView, evaluation *secondcra
 		if source := secondcrash.GetSource(&candidate.Failure); !isConfirmed[source] && s.err == nil {
 			var classes []guard.Guard
 			classes, s.err = s.table.Import(candidate.FirstCrashes)
-			s.addLimit(task.LimitError{Reason: unconfirmedReason, Source: source}, s.table.Or(classes...))
+			s.addLimit(task.LimitError{Reason: secondCrashPrefix + unreproducedReason, Source: source}, s.table.Or(classes...))
 		}
 	}
 }

@@ -139,7 +139,11 @@ func (r *Runner) recordScenario(
 }
 
 func (s *secondTrace) buildGraph() (err error) {
-	t := s.composeTrace()
+	composeTrace := s.composeTrace
+	if s.scenario.FollowsJobKill {
+		composeTrace = s.locateJobKill
+	}
+	t := composeTrace()
 	if s.graph, err = persistence.Build(t); err != nil {
 		return fmt.Errorf("trace of the scenario %q: %w", s.scenario.Name, err)
 	}
@@ -212,6 +216,9 @@ func (s *secondTrace) exploreCrashes(runBudget int64) (categories []explain.Cate
 	}
 	if err != nil || len(classes.Leaves) == 0 {
 		return categories, classes.RunCount, err
+	}
+	if s.scenario.FollowsJobKill {
+		s.keepVolatileFailures(table, classes.Leaves)
 	}
 	if s.scenario.IsScriptRestart {
 		s.failures, s.table, s.started, s.failing = listBrokenAssertions(table, classes.Leaves), table, domain.Condition, guard.False

@@ -30,14 +30,15 @@ func (s *sharedState) addPhase(steps order, hasOneJournal bool) {
 		}
 	}
 	s.residues = slices.DeleteFunc(s.residues, func(earlier residue) bool {
-		maps.DeleteFunc(earlier.unsyncedObjects, func(object uint64, _ bool) bool { return syncs[object] != nil })
+		maps.DeleteFunc(earlier.unsyncedObjects, func(object uint64, _ bool) bool { return syncs[object] != nil || syncs[AllObjects] != nil })
 		return len(earlier.unsyncedObjects) == 0
 	})
 	// unsyncedSteps and unsyncedObjects are indexed by journal.
 	unsyncedSteps, unsyncedObjects := map[uint64][]int{}, map[uint64]map[uint64]bool{}
 	for index, step := range steps {
 		for position, object := range step.ChangedObjects {
-			if slices.ContainsFunc(syncs[object], func(sync int) bool { return steps.happensBefore(index, sync) }) {
+			isLater := func(sync int) bool { return steps.happensBefore(index, sync) }
+			if slices.ContainsFunc(syncs[object], isLater) || slices.ContainsFunc(syncs[AllObjects], isLater) {
 				continue
 			}
 			var journal uint64

@@ -134,7 +134,7 @@ func (p *phase) appendReorderings(reorderings []Reordering, requests []int, bloc
 		firstSynced := len(requests)
 		lastObserved := none
 		for position, request := range requests {
-			isSync := func(step transition) bool { return slices.Contains(p.steps[request].ChangedObjects, step.SyncedObject) }
+			isSync := func(step transition) bool { return step.syncsAny(p.steps[request].ChangedObjects) }
 			switch {
 			case request > start:
 			case slices.ContainsFunc(successors[position], precedesLater):
@@ -176,7 +176,7 @@ func (p *phase) syncsObservedChange(request, start, end int) bool {
 	observer := &p.steps[request]
 	return len(observer.races) > 0 && slices.ContainsFunc(p.steps[start:end], func(sync transition) bool {
 		for index := 0; sync.SyncedObject != 0 && index < request; index++ {
-			if slices.Contains(p.steps[index].ChangedObjects, sync.SyncedObject) && p.steps[index].rank != sync.rank &&
+			if sync.syncsAny(p.steps[index].ChangedObjects) && p.steps[index].rank != sync.rank &&
 				order(p.steps).happensBefore(index, request) && (observer.previous == none || !order(p.steps).happensBefore(index, observer.previous)) {
 				return true
 			}

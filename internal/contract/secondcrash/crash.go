@@ -5,6 +5,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/guard"
 	"lakemoor.example/crashcut/internal/contract/change"
+	"lakemoor.example/crashcut/internal/contract/graph"
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/sdk/fsview"
@@ -33,6 +34,11 @@ type crash struct {
 	variables
 	table *guard.Table
 	scope
+	// kill is nil unless the first crash is a kill of the job alone. The second crash then has to satisfy keepsForcedChanges.
+	kill               *graph.JobKill
+	keepsForcedChanges guard.Guard
+	// isRedundant means that each such pair has the result of a pair without kill.
+	isRedundant bool
 
 	// cases, unless nil, partition the first crashes for the explorations that replace this one. With needsSingleRanks, one per rank does.
 	cases             []task.Condition
@@ -98,7 +104,7 @@ func (c *crash) countUsedVariables() variableCounts {
 func (c *crash) isExhausted() bool { return c.countUsedVariables().exceedsCounts(c.variableCounts) }
 
 func (c *crash) IsVoid() bool {
-	return c.isExhausted() || c.cases != nil || c.needsSingleRanks || c.onlyLogsChanges
+	return c.isExhausted() || c.cases != nil || c.needsSingleRanks || c.onlyLogsChanges || c.isRedundant
 }
 
 func (c *crash) AddPathChanges(changes []changelog.PathChange) {

@@ -12,6 +12,8 @@
 // durability.go derives the condition under which each survives. The evaluator rebuilds the files from those conditions,
 // and runs restart and check on them. A failure is then one formula over both crashes.
 //
+// If the first crash is a kill of the job alone, the first restart reads all changes of the returned calls instead (job_kill.go).
+//
 // A satisfiable failure proves nothing about real servers. [Evaluation.ListCandidates] returns pairs for them to reproduce.
 // See journal/symbolic-second-crashes.md.
 package secondcrash

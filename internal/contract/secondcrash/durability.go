@@ -205,12 +205,8 @@ func (c *crash) DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, c
 				p.addSync(&returned)
 			}
 		}
-		isSynced, deadline := c.testSyncs(p, change)
 		joined, required := c.listSequences(change, journals)
-		change.IsDurable = isSynced
-		for _, current := range joined {
-			change.IsDurable = p.Or(change.IsDurable, p.testRequired(change, current, deadline))
-		}
+		change.IsDurable = c.testDurable(p, change, joined)
 		if change.Kind == changelog.Data {
 			continue
 		}
@@ -223,9 +219,23 @@ func (c *crash) DecideChanges(symbolic task.Symbolic, files fsview.FileSystem, c
 			p.requiring[current] = added
 		}
 	}
+	if c.kill != nil {
+		c.decideVolatileChanges(p)
+	}
 }
 
-// testSyncs is testSynced for all the syncs that make change durable.
+// testDurable returns the condition that a later sync or change forces change, which is part of the sequences joined.
+func (c *crash) testDurable(p *durabilityPass, change *changelog.Change, joined []sequence) task.Condition {
+	isDurable, deadline := c.testSyncs(p, change)
+	isAllSynced, allDeadline := p.testSynced(change, fsview.Node{})
+	isDurable = p.Or(isDurable, isAllSynced)
+	for _, current := range joined {
+		isDurable = p.Or(isDurable, p.testRequired(change, current, min(deadline, allDeadline)))
+	}
+	return isDurable
+}
+
+// testSyncs is testSynced for all the syncs of single objects that make change durable.
 func (c *crash) testSyncs(p *durabilityPass, change *changelog.Change) (_ task.Condition, deadline int) {
 	if change.Kind != changelog.Name {
 		return p.testSynced(change, change.Object)

@@ -82,18 +82,28 @@ func EvaluateContract(
 	recorded *trace.Trace, edges []graph.Edge, buildPhases func(*graph.Graph) []task.Phase,
 	domain guard.Exported, cases *CaseSet, options explore.Options,
 ) (*Evaluation, error) {
+	return evaluateContract(recorded, edges, buildPhases, domain, cases, options, false)
+}
+
+func evaluateContract(
+	recorded *trace.Trace, edges []graph.Edge, buildPhases func(*graph.Graph) []task.Phase,
+	domain guard.Exported, cases *CaseSet, options explore.Options, isJobKill bool,
+) (*Evaluation, error) {
 	var g *graph.Graph
-	e, err := evaluatePairs(recorded, domain, cases, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
-		var added variables
-		var err error
+	e, err := evaluatePairs(recorded, domain, cases, options, func(counts variableCounts) (_ *crash, _ task.Program, err error) {
+		c := new(crash)
 		g, err = graph.BuildWith(recorded, edges, func(base *trace.Trace) (extended *persistence.Graph, err error) {
-			extended, added, err = appendVariables(base, counts)
+			extended, c.variables, err = appendVariables(base, counts)
 			return extended, err
 		})
 		if err != nil {
-			return nil, added, task.Program{}, err
+			return nil, task.Program{}, err
 		}
-		return g.Table, added, task.Program{Oracle: buildPhases(g)}, nil
+		c.table = g.Table
+		if isJobKill {
+			c.kill = g.NewJobKill()
+		}
+		return c, task.Program{Oracle: buildPhases(g)}, nil
 	})
 	if err == nil {
 		e.Graph = g
@@ -105,12 +115,12 @@ func EvaluateContract(
 func EvaluateExecution(
 	recorded *persistence.Graph, program task.Program, domain guard.Exported, options explore.Options,
 ) (*Evaluation, error) {
-	return evaluatePairs(recorded.Trace, domain, nil, options, func(counts variableCounts) (*guard.Table, variables, task.Program, error) {
+	return evaluatePairs(recorded.Trace, domain, nil, options, func(counts variableCounts) (*crash, task.Program, error) {
 		extended, added, err := appendVariables(recorded.Trace, counts)
 		if err != nil {
-			return nil, added, program, err
+			return nil, program, err
 		}
-		return guard.NewTable(extended), added, program, nil
+		return &crash{variables: added, table: guard.NewTable(extended)}, program, nil
 	})
 }
 
@@ -145,20 +155,22 @@ func (e *Evaluation) addResult(result explore.Result, domain guard.Guard) {
 
 func evaluatePairs(
 	recorded *trace.Trace, domain guard.Exported, cases *CaseSet, options explore.Options,
-	prepare func(variableCounts) (*guard.Table, variables, task.Program, error),
+	prepare func(variableCounts) (*crash, task.Program, error),
 ) (*Evaluation, error) {
 	h, counts, earlierWork := newHistory(recorded), estimateCounts(recorded, options.Ranks), explore.Work(0)
 	for {
-		table, added, program, err := prepare(counts)
+		c, program, err := prepare(counts)
 		if err != nil {
 			return nil, err
 		}
+		c.history = h
+		table := c.table
 		table.RefutesEagerly = true
 		roots, err := table.Import(domain)
 		if err != nil {
 			return nil, err
 		}
-		e := &Evaluation{Table: table, Passing: table.And(roots...), crash: &crash{history: h, variables: added, table: table}}
+		e := &Evaluation{Table: table, Passing: table.And(roots...), crash: c}
 		e.workBudget, e.WorkLimit, e.solver = options.WorkBudget, options.WorkLimit, table.NewSolver()
 		e.Work, e.runBudget = earlierWork, cmp.Or(options.RunBudget, explore.DefaultRunBudget)
 		e.workLimit, e.solverBudget = workPerRun*min(e.runBudget, 1<<32), int(min(e.runBudget, 1<<30))*solverStepsPerRun
@@ -192,6 +204,9 @@ const solverBudgetReason = "a failure was neither found nor excluded (run budget
 
 // decideLeaves completes Passing, removes the leaves outside it, and turns undecided failures into limits.
 func (e *Evaluation) decideLeaves() error {
+	if e.IsJobKill() {
+		e.excludeWrittenBackPairs()
+	}
 	leaves := e.Leaves
 	e.failingPairs = map[string]persistence.Set{}
 	if e.Leaves = nil; e.HasDependentRanks {

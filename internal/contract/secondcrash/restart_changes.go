@@ -76,7 +76,7 @@ func (e *Evaluation) ListRestartChanges(cube guard.Cube) (changes []Change) {
 			described.Offset, _ = strconv.ParseInt(change.Call.Offset, 10, 64) // The empty string gives 0.
 		case change.Kind == changelog.Size:
 			described.DirectoryIDs = []uint64{cmp.Or(c.creationDirectories[c.getID(change.Object)], creationDirectories[change.Object])}
-		case described.IsSync && change.Object.Kind == disk.File:
+		case described.IsSync && change.Object.Kind != disk.Directory:
 			continue // The changes that it forces stand for it.
 		case described.IsSync:
 			described.DirectoryIDs = []uint64{getDirectoryID(change.Object)}

@@ -61,7 +61,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		e.Leaves = append(e.Leaves, skipped)
 		return s.reserved, nil
 	}
-	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s}
+	c := &crash{history: e.crash.history, variables: e.crash.variables, table: e.Table, scope: s, kill: e.crash.kill, keepsForcedChanges: guard.True}
 	limit := e.workLimit - e.Work
 	if s.isCase && !s.onlyLogsChanges && e.Passing != guard.True {
 		limit = min(limit, failingCaseWorkPerRun*min(e.runBudget, 1<<32))
@@ -91,7 +91,7 @@ func (e *Evaluation) exploreScope(s scope) (used variableCounts, err error) {
 		for _, change := range c.changes {
 			change.Selector = task.Condition(e.Table.And(s.selection, guard.Guard(change.Selector)))
 		}
-		e.addResult(result, s.assumption)
+		e.addResult(result, e.Table.And(s.assumption, c.keepsForcedChanges))
 		e.crash.changes, e.crash.losses = append(e.crash.changes, c.changes...), append(e.crash.losses, c.losses...)
 		e.crash.pathChanges = append(e.crash.pathChanges, c.pathChanges...)
 		if c.placed != nil {

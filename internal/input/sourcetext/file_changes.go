@@ -8,7 +8,7 @@ import (
 )
 
 // changeMethods are the methods of io that change or sync files, and return nothing.
-var changeMethods = []string{"close", "fsync", "fsync_dir", "mkdir", "rename", "rmdir", "truncate", "unlink", "write"}
+var changeMethods = []string{"close", "fsync", "fsync_dir", "mkdir", "rename", "rmdir", "syncfs", "truncate", "unlink", "write"}
 
 // OmitFileChanges returns s without the statements that do nothing but change or sync files. What remains has each
 // read, each call of fail and their conditions.
@@ -16,7 +16,7 @@ func (s *Script) OmitFileChanges() *Script { return s.omitCalls(changeMethods) }
 
 // OmitSynchronization returns s without the statements that do nothing but sync or wait at a barrier.
 func (s *Script) OmitSynchronization() *Script {
-	return s.omitCalls([]string{"barrier", "close", "fsync", "fsync_dir"})
+	return s.omitCalls([]string{"barrier", "close", "fsync", "fsync_dir", "syncfs"})
 }
 
 func (s *Script) omitCalls(methods []string) *Script {

@@ -26,6 +26,23 @@ func (s *Script) findFunction(frame trace.Site) *syntax.DefStmt {
 	return nil
 }
 
+// FindFirstStatement returns the first statement after the docstring of a function of the main file, and the name of its first parameter.
+func (s *Script) FindFirstStatement(function string) (first Statement, parameter string, isFound bool) {
+	main := s.files[s.main]
+	for index := 0; main != nil && index < len(main.tree.Stmts); index++ {
+		definition, isDefinition := main.tree.Stmts[index].(*syntax.DefStmt)
+		if !isDefinition || definition.Name.Name != function || len(definition.Params) == 0 {
+			continue
+		}
+		name, isName := definition.Params[0].(*syntax.Ident)
+		position := slices.IndexFunc(definition.Body, func(statement syntax.Stmt) bool { return !isDocumentation(statement) })
+		if isName && position >= 0 {
+			return Statement{main, definition.Body[position]}, name.Name, true
+		}
+	}
+	return Statement{}, "", false
+}
+
 func isElif(parent, child syntax.Stmt) bool {
 	outer, isOuterIf := parent.(*syntax.IfStmt)
 	inner, isInnerIf := child.(*syntax.IfStmt)

@@ -148,7 +148,7 @@ func formatChanges(recorded *trace.Trace) (changes []byte, syncCount int) {
 	for index := range recorded.Calls {
 		switch call := &recorded.Calls[index]; {
 		case call.Parent != trace.None, call.Name == "open", call.Name == "close", call.Name == "read":
-		case call.Name == "fsync", call.Name == "fsync_dir", call.Name == "barrier":
+		case call.Name == "fsync", call.Name == "fsync_dir", call.Name == "syncfs", call.Name == "barrier":
 			syncCount++
 		default:
 			isInSetup := call.Begin == trace.None

@@ -45,13 +45,17 @@ type Defect struct {
 
 // IsRepairable reports whether an edit of the script may remove found.
 func IsRepairable(found report.Finding) bool {
-	return found.Layer == string(task.Application) && found.Crash != nil && found.Crash.Restart == nil || LacksSyncInRestart(found)
+	return found.Layer == string(task.Application) && found.Crash != nil && found.Crash.Restart == nil ||
+		LacksSyncInRestart(found) || found.FollowsJobKill()
 }
 
 // DiagnoseFinding proposes changes to source for found. recorded is the execution that found refers to, and
 // was recorded from source with the insertions applied.
 func DiagnoseFinding(found report.Finding, recorded *trace.Trace, source *sourcetext.Script, applied Change) Defect {
 	defect := Defect{ID: found.ID, Title: found.Title, NeedsNoCrash: found.Damage == finding.DamageRankError}
+	if found.FollowsJobKill() {
+		defect.Requirements = proposeSyncfs(source)
+	}
 	if !IsRepairable(found) || found.Crash.Restart != nil {
 		return defect
 	}

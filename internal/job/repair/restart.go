@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"lakemoor.example/crashcut/internal/input/script"
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
@@ -10,10 +11,19 @@ import (
 	"lakemoor.example/crashcut/sdk/task"
 )
 
-// LacksSyncInRestart reports whether found is a second crash of the application whose orderings all need only a sync.
+// LacksSyncInRestart reports whether found is a second crash of the application whose orderings all need only a sync of restart's own changes.
 func LacksSyncInRestart(found report.Finding) bool {
-	return found.Layer == string(task.Application) && found.Crash != nil && found.Crash.Restart != nil && found.Crash.Restart.Crash != nil &&
+	return !found.FollowsJobKill() && found.Layer == string(task.Application) && found.Crash != nil && found.Crash.Restart != nil && found.Crash.Restart.Crash != nil &&
 		!slices.ContainsFunc(found.Orderings, func(ordering report.Ordering) bool { return ordering.Kind == report.Atomicity })
+}
+
+// proposeSyncfs returns the requirement of a finding that follows a kill of the job alone, if the main file defines restart.
+func proposeSyncfs(source *sourcetext.Script) []Requirement {
+	first, receiver, isFound := source.FindFirstStatement(script.RestartName)
+	if !isFound {
+		return nil
+	}
+	return []Requirement{{{first.InsertBefore(receiver + ".syncfs()")}}}
 }
 
 // DiagnoseRestart is DiagnoseFinding for a finding with LacksSyncInRestart. restart has the calls and the sites of

@@ -38,6 +38,7 @@ type Change struct {
 	// Site is the call stack.
 	Site string
 	// Object is the file of Size and Data, the argument of Sync, and the node that Name removes or replaces.
+	// A Sync of the zero Node is syncfs.
 	Object fsview.Node
 	// SizeIndex numbers the Size changes of one write.
 	SizeIndex int64
@@ -67,6 +68,10 @@ type Crash interface {
 	GetRanks() []int
 	// ReportDependence voids the evaluation, because other ranks can observe those of GetRanks.
 	ReportDependence()
+	// GetVisibleFiles returns nil, or the files that the first restart reads in place of the stored ones, with the same nodes.
+	GetVisibleFiles() fsview.FileSystem
+	// FindUncutNode returns a stored file with the sectors of file, if those can hold data beyond its size.
+	FindUncutNode(file fsview.Node) (uncut fsview.Node, isFound bool)
 	GetSectorSize() int64
 	// OrdersSector is trace.Guarantees.OrdersSector.
 	OrdersSector() bool

@@ -33,7 +33,12 @@ const (
 	MayBeChangedByRestart Relation = "may be changed by restart"
 	// DoesNotFail has no Second. It excludes the executions in which a fault makes a First fail.
 	DoesNotFail Relation = "does not fail"
+	// BeginsAfterWriteBack is the relation of WriteBackRule.
+	BeginsAfterWriteBack Relation = "begins after write-back"
 )
+
+// WriteBackRule states that all changes of a killed job are durable when restart begins.
+const WriteBackRule = "restart " + string(BeginsAfterWriteBack)
 
 func (r Relation) hasSecond() bool { return r == Before || r == AtomicWith }
 
@@ -80,7 +85,7 @@ const restartPrefix = "restart:"
 // MoveToRestart returns texts, which are assumptions about the trace of a restart, as those of its job.
 func MoveToRestart(texts []string) (moved []string) {
 	for _, text := range texts {
-		if text != None && !strings.HasPrefix(text, restartPrefix) {
+		if text != None && text != WriteBackRule && !strings.HasPrefix(text, restartPrefix) {
 			text = restartPrefix + " " + text
 		}
 		moved = append(moved, text)
@@ -201,7 +206,7 @@ func ParsePrefix(text string) (a Assumption, rest string, err error) {
 	p := &parser{rest: text}
 	a.IsInRestart = p.skipKeywords(restartPrefix)
 	a.First = p.readOperation()
-	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged, MayBeChangedByRestart, DoesNotFail} {
+	for _, relation := range []Relation{Before, AtomicWith, IsAtomic, MayBeDamagedByRestart, MayBeDamaged, MayBeChangedByRestart, DoesNotFail, BeginsAfterWriteBack} {
 		if a.Relation == "" && p.skipKeywords(string(relation)) {
 			a.Relation = relation
 		}

@@ -41,7 +41,7 @@ func (r Rules) SelectOperations(operations []Operation, isInRestart bool) (selec
 			selections = append(selections, Selection{AtomicWith, selectSide(rule.Second, secondPatterns), first})
 		case IsAtomic:
 			selections = append(selections, Selection{IsAtomic, first, first})
-		case MayBeDamaged, MayBeDamagedByRestart, MayBeChangedByRestart, DoesNotFail:
+		case MayBeDamaged, MayBeDamagedByRestart, MayBeChangedByRestart, DoesNotFail, BeginsAfterWriteBack:
 		}
 	}
 	return selections

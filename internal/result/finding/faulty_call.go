@@ -100,7 +100,7 @@ func GetSyncName(call *trace.Call) string {
 
 // HasEffect reports whether call may change the file system or mark a label. No fix inserts such a call.
 func HasEffect(call *trace.Call) bool {
-	return !slices.Contains([]string{"open", "close", "read", "fsync", "fsync_dir", "barrier"}, call.Name)
+	return !slices.Contains([]string{"open", "close", "read", "fsync", "fsync_dir", "syncfs", "barrier"}, call.Name)
 }
 
 func hasSourceLine(t *trace.Trace, call *trace.Call) bool {

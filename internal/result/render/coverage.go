@@ -56,6 +56,9 @@ func describeRestart(restart *report.Restart) string {
 	if len(restart.SkippedSources) > 0 {
 		return "the check continues past its failure at " + EscapeText(strings.Join(restart.SkippedSources, ", ")) + ", which hides this one"
 	}
+	if restart.FollowsJobKill {
+		return "restart on the running servers, with a power loss as the second crash"
+	}
 	text := "recovery"
 	if restart.Scenario != "" {
 		text += " and the scenario " + strconv.Quote(restart.Scenario)

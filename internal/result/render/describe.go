@@ -271,6 +271,8 @@ func describeWitnessCrashes(finding report.Finding) string {
 		return text
 	case first.Restart.IsOnlyCrash:
 		return text
+	case first.Restart.FollowsJobKill:
+		return "a kill of the job alone, and in the second crash " + text
 	case len(first.Lost) == 0:
 		return "a process kill, and in the second crash " + text
 	}

@@ -15,6 +15,11 @@ type GeneratedWorkload struct {
 // IsOfSuite reports whether a generated workload shows f.
 func (f Finding) IsOfSuite() bool { return f.Workload != nil && f.Workload.Name != "" }
 
+// FollowsJobKill reports whether the first crash of the witness of f kills only the job.
+func (f Finding) FollowsJobKill() bool {
+	return f.GetRestartCount() > 0 && f.Crash.Restart.FollowsJobKill
+}
+
 // GetRestartCount returns the number of restarts that the witness of f needs.
 func (f Finding) GetRestartCount() int {
 	if f.Crash == nil || f.Crash.Restart == nil {

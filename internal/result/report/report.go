@@ -145,6 +145,8 @@ type Restart struct {
 	Crash *Crash `json:"crash,omitempty"`
 	// IsOnlyCrash means that the first crash, which precedes the scenario, only stops idle servers.
 	IsOnlyCrash bool `json:"is_only_crash,omitempty"`
+	// FollowsJobKill means that the first crash kills only the job, so the scenario follows no recovery.
+	FollowsJobKill bool `json:"follows_job_kill,omitempty"`
 	// TraceDigest identifies the second trace if Crash is set. Another build may record another one.
 	TraceDigest string `json:"trace_digest,omitempty"`
 	// SkippedSources, unless empty, replaces the scenario. The check must continue past its failures at these lines.
