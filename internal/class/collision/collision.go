@@ -79,15 +79,15 @@ func (s *collisionSearch) computeDifferences() {
 	var storage []uint32
 	var variants []int
 	for sector := range s.differences {
-		first, start := table.starts[sector], len(storage)
-		for variant := range cmp.Or(len(table.vectors[sector]), len(s.pieces[first])) {
+		pieces, start := table.listPieces(sector, pieceCount), len(storage)
+		for variant := range cmp.Or(len(table.sectors[sector].Variants), len(s.pieces[pieces[0]])) {
 			variants = table.appendVariants(variants[:0], sector, variant, pieceCount)
 			var difference uint32
 			for index, pieceVariant := range variants {
-				difference ^= s.terms[first+index][pieceVariant] ^ references[first+index]
+				difference ^= s.terms[pieces[index]][pieceVariant] ^ references[pieces[index]]
 			}
 			storage = append(storage, difference)
-			s.hasCollision = s.hasCollision || difference == 0 && !slices.Equal(variants, own[first:first+len(variants)])
+			s.hasCollision = s.hasCollision || difference == 0 && !agreesOnPieces(variants, pieces, own)
 		}
 		s.differences[sector], s.parents[sector] = storage[start:len(storage):len(storage)], sector
 	}

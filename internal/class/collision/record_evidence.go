@@ -4,7 +4,6 @@ import (
 	"hash/crc32"
 	"slices"
 	"sort"
-	"strings"
 )
 
 const (
@@ -29,7 +28,10 @@ func (m *Mixtures) SetRegistry(registry *Registry) { m.registry = registry }
 func (s *collisionSearch) isRecord(run runVersion, gapStart int) bool {
 	first, _ := s.findDifference(run.sectors[0], run.variants[0])
 	_, end := s.findDifference(run.sectors[len(run.sectors)-1], run.variants[len(run.variants)-1])
-	earliest := s.ends[s.sectors.starts[max(0, gapStart-1)]]
+	earliest := s.ends[s.sectors.sectors[max(0, gapStart-1)].Pieces[0]]
+	if end <= first { // The sectors are interleaved.
+		return false
+	}
 	r := getRing(s.algorithm)
 	remainder := s.updateRegister(0, first, end)
 	for recordEnd := end; recordEnd <= min(end+equalTrailerLength, s.ends[len(s.preimage)]); recordEnd++ {
@@ -82,8 +84,8 @@ func (s *collisionSearch) hasRareBoundary(version runVersion, run [2]int) bool {
 // of a record with its trailer depends only on the mask of that trailer, and two runs that cancel by chance share it once in 2^32.
 func (s *collisionSearch) hasRepeatedMask(sectors []int, runs [][2]int, index int) bool {
 	computeRegister := func(run [2]int) uint32 {
-		firstPiece, endPiece := s.sectors.starts[sectors[run[0]]], s.sectors.starts[sectors[run[1]-1]+1]
-		return s.updateRegister(^uint32(0), s.ends[firstPiece], s.ends[min(endPiece, len(s.preimage))])
+		firstPiece, lastPieces := s.sectors.sectors[sectors[run[0]]].Pieces[0], s.sectors.listPieces(sectors[run[1]-1], len(s.preimage))
+		return s.updateRegister(^uint32(0), s.ends[firstPiece], s.ends[slices.Max(lastPieces)+1])
 	}
 	others := slices.Concat(runs[max(0, index-maskDistanceLimit):index], runs[index+1:min(len(runs), index+1+maskDistanceLimit)])
 	if len(others) == 0 {
@@ -140,17 +142,23 @@ func (s *collisionSearch) slicePreimage(start, end int) (content Content) {
 
 // findDifference returns the smallest range of positions outside which a variant of sector equals the preimage. They must differ.
 func (s *collisionSearch) findDifference(sector, variant int) (start, end int) {
-	first, other := s.sectors.starts[sector], ""
-	variants := s.sectors.appendVariants(nil, sector, variant, len(s.preimage))
-	for index, pieceVariant := range variants {
-		other += s.pieces[first+index][pieceVariant]
+	pieces := s.sectors.listPieces(sector, len(s.preimage))
+	for index, pieceVariant := range s.sectors.appendVariants(nil, sector, variant, len(s.preimage)) {
+		own, other := s.preimage[pieces[index]], s.pieces[pieces[index]][pieceVariant]
+		if own == other {
+			continue
+		}
+		first, last := 0, len(own)-1
+		for own[first] == other[first] {
+			first++
+		}
+		for own[last] == other[last] {
+			last--
+		}
+		if end == 0 {
+			start = s.ends[pieces[index]] + first
+		}
+		end = s.ends[pieces[index]] + last + 1
 	}
-	own := strings.Join(s.preimage[first:first+len(variants)], "")
-	for own[start] == other[start] {
-		start++
-	}
-	for end = len(own); own[end-1] == other[end-1]; {
-		end--
-	}
-	return s.ends[first] + start, s.ends[first] + end
+	return start, end
 }

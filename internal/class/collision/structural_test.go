@@ -213,10 +213,13 @@ func TestSectorsThatAreCutIntoPiecesCollide(t *testing.T) {
 	// In the second pair, the first two pieces of sector 20 persist.
 	for _, lost := range [][]int{{100, 101, 102, 103, 104, 150, 151, 152, 153, 154}, {102, 103, 104, 250, 251, 252, 253, 254}} {
 		data := forgeCollision(zeros, generateData(random, len(zeros)), lost)
-		m, sectors, damaged := newOverwrite(checksum.CRC32, zeros, data), make([][]string, sectorCount), []byte(data)
+		m, sectors, damaged := newOverwrite(checksum.CRC32, zeros, data), make([]Sector, sectorCount), []byte(data)
 		for index := range sectors {
 			for count := range cutCount + 1 {
-				sectors[index] = append(sectors[index], (data[index*sectorLength:][:count*pieceLength] + zeros)[:sectorLength])
+				sectors[index].Variants = append(sectors[index].Variants, append(slices.Repeat([]int{1}, count), make([]int, cutCount-count)...))
+			}
+			for cut := range cutCount {
+				sectors[index].Pieces = append(sectors[index].Pieces, index*cutCount+cut)
 			}
 		}
 		for _, piece := range lost {

@@ -138,16 +138,44 @@ func (e *evaluator) indexSubject(s *subject, t *text) {
 	}
 	s.pieces, s.mixtures = pieces, collision.NewMixtures(s.algorithm, variants, pieceCounts, history)
 	s.mixtures.SetRegistry(e.registries[s.algorithm])
-	if s.algorithm == checksum.SHA256 || len(pieceCounts) == 1 {
+	if s.algorithm == checksum.SHA256 || len(pieceCounts) == 1 && len(t.spans) == 1 {
 		return
 	}
-	var sectors [][]string
-	for current := range e.iteratePieces(t, 0, t.length.maximum) {
-		sectors = append(sectors, current.variants)
-	}
-	if len(sectors) < len(pieces) {
+	if sectors := e.listSectors(t, pieces); len(sectors) < len(pieces) {
 		s.mixtures.JoinPieces(sectors)
 	}
+}
+
+// listSectors groups pieces, the result of listPieces for t, by the cell from which they are cut.
+func (e *evaluator) listSectors(t *text, pieces []piece) (sectors []collision.Sector) {
+	indexes := map[*cell]int{}
+	for index := 0; index < len(pieces); {
+		position := pieces[index].position
+		stored, offset, length := t.locateByte(position)
+		if _, isKnown := indexes[stored]; !isKnown || len(stored.variants) == 1 {
+			indexes[stored] = len(sectors)
+			sectors = append(sectors, collision.Sector{Variants: make([][]int, len(stored.variants))})
+		}
+		sector := &sectors[indexes[stored]]
+		for ; index < len(pieces) && pieces[index].position < position+length; index++ {
+			part := pieces[index]
+			e.chargeWork(len(stored.variants))
+			sector.Pieces = append(sector.Pieces, index)
+			for variant, content := range stored.variants {
+				cut := content[offset+part.position-position:][:part.getLength()]
+				sector.Variants[variant] = append(sector.Variants[variant], slices.Index(part.variants, cut))
+			}
+		}
+	}
+	for index := range sectors {
+		sector := &sectors[index]
+		slices.SortFunc(sector.Variants, slices.Compare)
+		sector.Variants = slices.CompactFunc(sector.Variants, slices.Equal)
+		if len(sector.Pieces) == 1 {
+			sector.Variants = nil
+		}
+	}
+	return sectors
 }
 
 // testEqualDigest returns the condition that d equals other, which is neither a choice nor a thunk.
