@@ -173,6 +173,10 @@ func countWrittenBytes(recorded *trace.Trace) (byteCount int) {
 func (u *fixUnit) diagnoseFindings(findings report.Findings, hash digest.Hash, insertions repair.Change) ([]repair.Defect, error) {
 	var defects []repair.Defect
 	for _, found := range findings {
+		if found.Workload != nil { // Its events are those of another trace, such as that of a fault.
+			defects = append(defects, repair.Defect{ID: found.ID, Title: found.Title})
+			continue
+		}
 		if repair.LacksSyncInRestart(found) {
 			defect, err := u.diagnoseRestart(found, hash, insertions)
 			if err != nil {
