@@ -13,6 +13,7 @@ done
 cat >risks.txt <<'RULES'
 restart: file /r*/data may be damaged 2099-01-01 test
 restart: write /r*/data before unlink /r*/journal 2099-01-01 test
+restart begins after write-back 2099-01-01 test
 RULES
 # check_script checks a script of $1 ranks, and returns the exit status of crashcut.
 check_script() {
