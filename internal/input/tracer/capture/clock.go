@@ -69,5 +69,5 @@ func (t *task) readActivity() (tickCount int, isBusy bool) {
 		tickCount += count
 	}
 	letter := fields[0]
-	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && !t.readBlockedCall().isClone()
+	return tickCount, letter == "R" || letter == "t" && !t.isSuspended || letter == "D" && !t.isInVfork()
 }

@@ -29,8 +29,10 @@ type task struct {
 	process    *process
 	childCount int
 	hasStopped bool
-	// blocksParent is set from a vfork until the execve.
+	// blocksParent is set from a vfork until the execve or the end of the task.
 	blocksParent bool
+	// lastChild is nil, or the task that this one has created last.
+	lastChild *task
 	// startIndexes holds the indexes of the task's starts in Summary.Steps.
 	startIndexes []int
 	// isSuspended is whether a signal such as SIGSTOP has stopped the task.

@@ -284,6 +284,7 @@ func (t *tracer) addChild(parent *task, childID int, blocksParent bool) {
 	child := t.getTask(childID)
 	child.blocksParent = blocksParent
 	parent.childCount++
+	parent.lastChild = child
 	child.name, child.process = fmt.Sprint(parent.name, ".", parent.childCount), parent.process
 	if unix.Access(fmt.Sprint(ptrace.GetTaskDirectory(parent.id), "/task/", childID), unix.F_OK) != nil {
 		child.process = &process{name: child.name, program: parent.process.program, parent: parent.process}
@@ -320,6 +321,7 @@ func (t *tracer) replaceProgram(leader, caller *task) {
 }
 
 func (t *tracer) removeTask(ended *task) {
+	ended.blocksParent = false
 	t.discardCalls(ended)
 	if delete(t.tasks, ended.id); ended.process != nil && ended.name == ended.process.name {
 		t.writeRecord(Record{Kind: ExitRecord, Task: ended.name, Process: ended.name, Program: ended.process.program})

@@ -68,7 +68,7 @@ func (t *tracer) readWait(current *task) wait {
 	}
 	result := t.classifyCall(current, c)
 	expectedLetter := "S"
-	if c.isClone() {
+	if current.isInVfork() {
 		expectedLetter = "D"
 	}
 	if result == (wait{}) || !strings.Contains(readTaskFile(current.id, "status"), "\nState:\t"+expectedLetter) {
@@ -77,9 +77,8 @@ func (t *tracer) readWait(current *task) wait {
 	return result
 }
 
-func (c blockedCall) isClone() bool {
-	return c.number == vforkCall || c.number == unix.SYS_CLONE || c.number == unix.SYS_CLONE3
-}
+// isInVfork reports whether t waits for its child to execute a program. Any other clone sleeps only briefly, for the kernel's locks.
+func (t *task) isInVfork() bool { return t.lastChild != nil && t.lastChild.blocksParent }
 
 // classifyCall has the closed list of the calls whose timeouts are known.
 func (t *tracer) classifyCall(current *task, c blockedCall) wait {
@@ -101,8 +100,13 @@ func (t *tracer) classifyCall(current *task, c blockedCall) wait {
 		return wait{}
 	}
 	switch c.number {
-	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, pauseCall, vforkCall, unix.SYS_CLONE, unix.SYS_CLONE3:
+	case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, pauseCall:
 		return wait{state: awaitingState}
+	case vforkCall, unix.SYS_CLONE, unix.SYS_CLONE3:
+		if current.isInVfork() {
+			return wait{state: awaitingState}
+		}
+		return wait{}
 	case unix.SYS_FLOCK, unix.SYS_FCNTL:
 		return wait{state: blockedState}
 	case unix.SYS_FUTEX:
