@@ -15,6 +15,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type measurement struct {
 	// LastReportSeconds is the wall time, and WorkSeconds that of perfectly spread work on healthy workers.
 	LastReportSeconds float64 `json:"last_report_seconds"`
 	WorkSeconds       float64 `json:"work_seconds"`
+	// BusyWorkerCounts has the mean number of busy healthy workers in each second.
+	BusyWorkerCounts []int64 `json:"busy_worker_counts"`
 	// BusyRatio is the time for which healthy workers ran units, as a multiple of the work.
 	BusyRatio           float64 `json:"busy_ratio"`
 	GrantCount          int64   `json:"grant_count"`
@@ -72,6 +75,7 @@ func main() {
 	flag.BoolVar(&s.hasPredictions, "predictions", true, "give each unit but the root a predicted work")
 	flag.BoolVar(&s.attributes.VerifiesResults, "verify-results", false, "as in crashcut submit")
 	flag.Parse()
+	debug.SetGCPercent(800) // The collector would otherwise take cores from the coordinators.
 	var err error
 	if s.authority, err = credentials.ReadAuthority(*authorityPath); err != nil {
 		log.Fatal(err)
@@ -182,6 +186,21 @@ func runBatch(ctx context.Context, developer *client.Client, batch string, submi
 	return jobs, err
 }
 
+// sampleBusyWorkers returns measurement.BusyWorkerCounts, and the error that it receives from finished.
+func (s *simulation) sampleBusyWorkers(finished <-chan error) (counts []int64, _ error) {
+	var previous int64
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case err := <-finished:
+			return counts, err
+		case <-ticks:
+			current := s.totals.busyNanoseconds.Load()
+			counts = append(counts, (current-previous)/int64(time.Second))
+			previous = current
+		}
+	}
+}
+
 func (s *simulation) runNight(ctx context.Context) (night measurement, _ error) {
 	batch := fmt.Sprint("night-", rand.Uint32())
 	developers, submissions, err := s.connectDevelopers(ctx, batch)
@@ -198,7 +217,9 @@ func (s *simulation) runNight(ctx context.Context) (night measurement, _ error) 
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	finished := make(chan error)
+	go func() { finished <- group.Wait() }()
+	if night.BusyWorkerCounts, err = s.sampleBusyWorkers(finished); err != nil {
 		return night, err
 	}
 	night.LastReportSeconds = time.Since(startedAt).Seconds()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"lakemoor.example/crashcut/internal/base/digest"
@@ -28,8 +29,10 @@ type workload struct {
 // position is the payload of a unit. The padding gives it a typical size.
 type position struct {
 	Stage, Index int
-	Padding      [160]byte
+	Padding      string
 }
+
+var padding = strings.Repeat(" ", 160)
 
 const leafKind, joinKind job.Kind[position] = "leaf", "join"
 
@@ -58,7 +61,7 @@ func (w workload) drawDurations(spec job.Spec, stage, index int) (actual, predic
 }
 
 func (w workload) newUnit(kind job.Kind[position], spec job.Spec, stage, index int) job.Unit {
-	unit := kind.NewUnit(position{Stage: stage, Index: index})
+	unit := kind.NewUnit(position{Stage: stage, Index: index, Padding: padding})
 	_, predicted := w.drawDurations(spec, stage, index)
 	unit.PredictedWork = int64(predicted)
 	return unit

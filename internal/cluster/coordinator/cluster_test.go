@@ -20,6 +20,8 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/client"
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
+	"lakemoor.example/crashcut/internal/cluster/worker"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 const testTimeout = 4 * time.Minute
@@ -229,6 +231,19 @@ func (c *testCluster) requireCompletion(jobIDs []string) {
 	for _, id := range jobIDs {
 		requireExpectedReport(c.t, latest[id].Spec, latest[id].Report)
 	}
+}
+
+// startRealWorker runs a worker with one slot until the test ends.
+func (c *testCluster) startRealWorker(name string, executor job.Executor) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(c.t, err)
+	config := worker.Config{
+		Name: name, Credential: c.issueCredential(credentials.Worker, "worker"), Listener: listener, Address: listener.Addr().String(),
+		DataDirectory: c.t.TempDir(), ScratchParent: c.t.TempDir(), SlotCount: 1, Logger: slog.New(slog.DiscardHandler), Executor: executor,
+	}
+	var group sync.WaitGroup
+	group.Go(func() { _ = worker.Run(c.ctx, config) }) // Without the worker, the test times out.
+	c.t.Cleanup(group.Wait)
 }
 
 // testWorker has one slot, and follows the protocol of package api.

@@ -2,11 +2,8 @@ package coordinator_test
 
 import (
 	"context"
-	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +12,6 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/cluster/coordinator"
 	"lakemoor.example/crashcut/internal/cluster/credentials"
-	"lakemoor.example/crashcut/internal/cluster/worker"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
@@ -47,29 +43,19 @@ func TestJobSharesNoTableEntryWithAnExpiredJobOfItsID(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, func(config *coordinator.Config) { config.Retention = 100 * time.Millisecond })
 	var missCount, hitCount atomic.Int64
-	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))(t)
-	config := worker.Config{
-		Name: "worker", Credential: c.issueCredential(credentials.Worker, "worker"), Listener: listener, Address: listener.Addr().String(),
-		DataDirectory: t.TempDir(), ScratchParent: t.TempDir(), SlotCount: 1, Logger: slog.New(slog.DiscardHandler),
-		Executor: func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
-			if environment.Exchange(ctx, job.TableRequest{Keys: []digest.Hash{{1}}, DefaultValue: []byte("verdict")})[0] == nil {
-				missCount.Add(1)
-			} else {
-				hitCount.Add(1)
-			}
-			return executeSyntheticUnit(spec, unit), nil
-		},
-	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	workers.Go(func() { _ = worker.Run(ctx, config) }) // Without a worker, no job expires.
+	c.startRealWorker("worker", func(ctx context.Context, spec job.Spec, unit job.Unit, environment job.Environment) (job.Result, error) {
+		if environment.Exchange(ctx, job.TableRequest{Keys: []digest.Hash{{1}}, DefaultValue: []byte("verdict")})[0] == nil {
+			missCount.Add(1)
+		} else {
+			hitCount.Add(1)
+		}
+		return executeSyntheticUnit(spec, unit), nil
+	})
 	submissions := c.newSubmissions(1, 40)
 	submissions[0].Spec.HasChecker = true
 	for jobIndex := range 3 {
 		c.submitJobs(c.operator, "night", submissions)
-		c.waitUntil("the job has expired", func() bool { return len(testutil.RequireValue(c.operator.ListBatches(ctx))(t)) == 0 })
+		c.waitUntil("the job has expired", func() bool { return len(testutil.RequireValue(c.operator.ListBatches(c.ctx))(t)) == 0 })
 		if missCount.Swap(0) == 0 {
 			t.Errorf("each unit of job %d found the entry of an earlier job", jobIndex)
 		}

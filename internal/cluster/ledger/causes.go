@@ -43,25 +43,35 @@ func addOccurrence(history api.CauseHistory, finding *report.Finding, occurrence
 
 // expireJobs removes the final jobs that finished before limit.
 func (l *Ledger) expireJobs(limit time.Time) {
-	_, retainedCauses := l.removeJobs(func(record *Job) bool { return record.Status.IsFinal() && record.FinishedAt.Before(limit) })
-	maps.DeleteFunc(l.ExpiredCauses, func(id string, history api.CauseHistory) bool {
-		return !retainedCauses[id] && limit.Sub(history.Last.SubmittedAt) > causeRetention
-	})
+	l.removeJobs(func(record *Job) bool { return record.Status.IsFinal() && record.FinishedAt.Before(limit) })
+	l.removeCauses(func(id string) bool { return limit.Sub(l.ExpiredCauses[id].Last.SubmittedAt) > causeRetention })
+}
+
+// removeCauses follows removeJobs, and removes the expired histories of the causes that no job has. It returns their IDs.
+func (l *Ledger) removeCauses(isExpired func(id string) bool) map[string]bool {
+	removed := map[string]bool{}
+	for id := range l.ExpiredCauses {
+		if isExpired(id) {
+			removed[id] = true
+		}
+	}
+	for index := 0; index < len(l.Jobs) && len(removed) > 0; index++ {
+		for _, finding := range l.Jobs[index].listCauses() {
+			delete(removed, finding.GetCauseID())
+		}
+	}
+	maps.DeleteFunc(l.ExpiredCauses, func(id string, _ api.CauseHistory) bool { return removed[id] })
+	return removed
 }
 
 // removeJobs removes the expired jobs, and adds the histories of their findings to a new ExpiredCauses, which no view shares.
-// retainedCauses has the cause IDs of the other jobs.
-func (l *Ledger) removeJobs(isExpired func(*Job) bool) (removed []*Job, retainedCauses map[string]bool) {
-	retainedCauses = map[string]bool{}
+func (l *Ledger) removeJobs(isExpired func(*Job) bool) (removed []*Job) {
 	l.Jobs = slices.DeleteFunc(l.Jobs, func(record *Job) bool {
-		if isExpired(record) {
-			removed = append(removed, record)
-			return true
+		if !isExpired(record) {
+			return false
 		}
-		for index := range record.Summary.Findings {
-			retainedCauses[record.Summary.Findings[index].GetCauseID()] = true
-		}
-		return false
+		removed = append(removed, record)
+		return true
 	})
 	causes := map[string]api.CauseHistory{}
 	maps.Copy(causes, l.ExpiredCauses)
@@ -74,7 +84,7 @@ func (l *Ledger) removeJobs(isExpired func(*Job) bool) (removed []*Job, retained
 	}
 	l.ExpiredCauses = causes
 	l.unindexJobs(removed)
-	return removed, retainedCauses
+	return removed
 }
 
 // GetCauses answers a query.

@@ -89,7 +89,7 @@ type state struct {
 	ControlKeys []string `json:"control_keys"`
 	// AgingRevision is the log index of the latest Aging that had an effect.
 	AgingRevision uint64 `json:"aging_revision,omitempty"`
-	// Uptime is the sum of the counted times. CauseUptimes has the latest one at which a job had each cause, or none for 0.
+	// Uptime is the sum of the counted times. CauseUptimes has the latest one at which a job with each cause has expired, or none for 0.
 	Uptime       time.Duration            `json:"uptime,omitempty"`
 	CauseUptimes map[string]time.Duration `json:"cause_uptimes,omitempty"`
 	// ExpiredCauses maps a finding ID to its history in the jobs past retention. It is replaced, never modified.

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"lakemoor.example/crashcut/internal/cluster/api"
 )
 
 // Aging adds monotonic time to the ages of the batches and the final jobs, and removes those past retention.
@@ -66,17 +64,15 @@ func (l *Ledger) removeExpiredJobs(isExpired func(*Job) bool) Effect {
 	// A view shares the previous map.
 	uptimes := map[string]time.Duration{}
 	maps.Copy(uptimes, l.CauseUptimes)
-	removed, retainedCauses := l.removeJobs(isExpired)
-	for id := range retainedCauses {
-		uptimes[id] = l.Uptime
-	}
+	removed := l.removeJobs(isExpired)
 	for _, record := range removed {
 		for _, finding := range record.listCauses() {
 			uptimes[finding.GetCauseID()] = l.Uptime
 		}
 	}
-	maps.DeleteFunc(uptimes, func(_ string, uptime time.Duration) bool { return l.Uptime-uptime > causeRetention })
+	for id := range l.removeCauses(func(id string) bool { return l.Uptime-uptimes[id] > causeRetention }) {
+		delete(uptimes, id)
+	}
 	l.CauseUptimes = uptimes
-	maps.DeleteFunc(l.ExpiredCauses, func(id string, _ api.CauseHistory) bool { return l.Uptime-uptimes[id] > causeRetention })
 	return Effect{ExpiredJobCount: len(removed)}
 }
