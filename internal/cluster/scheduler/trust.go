@@ -98,8 +98,10 @@ func (s *Scheduler) isTrusted(w *worker) bool {
 // recordCommit compares the votes of u with its committed result.
 func (s *Scheduler) recordCommit(u *unit, request *api.CompleteRequest) {
 	l := u.findLease(s.workersByName[request.WorkerName])
-	if !request.CanBeWithheld || l == nil || l.grant == nil || request.Result.Error != "" ||
-		request.ConfirmedBy == "" && u.job.irreproducibleKinds[u.getKind()] {
+	if !request.CanBeWithheld || l == nil || l.grant == nil || request.Result.Error != "" {
+		return
+	}
+	if u.isIrreproducible() && u.countVotes(func(cast vote) bool { return cast.resultHash == request.ResultHash }) < 2 {
 		return
 	}
 	committed := &reference{
@@ -228,7 +230,7 @@ func (s *Scheduler) recordLostVote(workerName string, confirmed *reference) {
 
 func (s *Scheduler) recordIrreproducibleUnit(id api.UnitID, kind string) {
 	s.counters.IrreproducibleUnits++
-	s.warnings = append(s.warnings, fmt.Sprintf("unit %s, of the kind %s, is irreproducible, so its result is not confirmed", id, kind))
+	s.warnings = append(s.warnings, fmt.Sprintf("unit %s, of the kind %s, is irreproducible, so only the verdicts of such units are compared", id, kind))
 }
 
 // recordRepetition follows a result of the suspect w for the reference of its suspicion.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
 	"lakemoor.example/crashcut/internal/job"
@@ -28,6 +29,7 @@ type vote struct {
 	// inputs must be equal in all votes of a unit.
 	inputs           voteInputs
 	resultHash       digest.Hash
+	verdictHash      digest.Hash
 	castAt, duration time.Duration
 }
 
@@ -35,6 +37,25 @@ type vote struct {
 type voteInputs struct {
 	hash      digest.Hash
 	batchWork time.Duration
+}
+
+// hashVerdicts identifies the judged states and the findings of result, and is zero if it has none.
+func hashVerdicts(result *job.Result) digest.Hash {
+	states := result.Summary.States
+	if states.GetReportedCount().IsZero() && len(result.Summary.Findings) == 0 {
+		return digest.Hash{}
+	}
+	verdicts := []any{states.Passed, states.Failed, states.Unexplorable}
+	for _, finding := range result.Summary.Findings {
+		verdicts = append(verdicts, finding.ID, finding.FailedStates)
+	}
+	return digest.HashBytes(codec.MustMarshal(verdicts))
+}
+
+// isIrreproducible reports whether healthy workers have had different results of a unit like u. The units of a checker divide by
+// the clock, so that holds for their kind in all such jobs.
+func (u *unit) isIrreproducible() bool {
+	return len(u.job.irreproducibleKinds) > 0 && u.job.irreproducibleKinds[u.getKind()]
 }
 
 func (u *unit) countVotes(isSelected func(vote) bool) (count int) {
@@ -79,9 +100,6 @@ func (s *Scheduler) hasFurtherVoter(u *unit) bool {
 
 // needsConfirmation reports whether a result of u from w, which may be nil, counts only after an equal one.
 func (s *Scheduler) needsConfirmation(u *unit, w *worker) bool {
-	if len(u.job.irreproducibleKinds) > 0 && u.job.irreproducibleKinds[u.getKind()] {
-		return w == nil || w.isDoubted()
-	}
 	return u.job.record.VerifiesResults || w == nil || !s.isTrusted(w)
 }
 
@@ -91,7 +109,7 @@ func (s *Scheduler) countMissingCopies(u *unit) int {
 	if u.isCommitting() {
 		return 0
 	}
-	liveCount, slowCount, isSufficient := 0, 0, len(u.votes) > 0 || u.hasFailed()
+	liveCount, slowCount, isSufficient := 0, 0, len(u.votes) > 0 || u.hasFailed() || u.isIrreproducible()
 	for _, l := range u.leases {
 		switch {
 		case l.worker.isSilent:
@@ -152,6 +170,9 @@ func (s *Scheduler) JudgeResult(request *api.CompleteRequest) (isDecided bool) {
 	l := u.findLease(w)
 	cast := vote{workerName: request.WorkerName, inputs: voteInputs{request.InputHash, request.BatchWork}, resultHash: request.ResultHash, castAt: s.now}
 	u.kind = request.Kind
+	if request.CanBeWithheld {
+		cast.verdictHash = hashVerdicts(&request.Result)
+	}
 	isRepeated := l != nil && l.isCommitting || l == nil && u.countVotesOf(cast.workerName) > 0
 	if l != nil && !isRepeated {
 		s.recordSpeed(l)
@@ -195,12 +216,14 @@ func (s *Scheduler) decideVote(u *unit, w *worker, request *api.CompleteRequest)
 		return true
 	case len(resultHashes) == 1 && (request.Result.Error != "" || !s.needsConfirmation(u, w)): // An error is the second one of its unit.
 		return true
+	case u.isIrreproducible():
+		return s.decideByVerdicts(u, w, request)
 	case len(resultHashes) == 1:
 		return !s.hasFurtherVoter(u) && (len(u.votes) > 1 || !u.job.record.VerifiesResults)
 	case len(resultHashes) >= maximumHermeticResultCount || !isHermetic && (len(resultHashes) >= maximumResultCount || !s.hasFurtherVoter(u)):
 		u.job.irreproducibleKinds[u.getKind()] = true
 		s.recordIrreproducibleUnit(u.getID(), u.getKind())
-		return !isDoubted || len(u.votes) > 2*maximumHermeticResultCount
+		return s.decideByVerdicts(u, w, request)
 	}
 	if voter := s.findRepeatingVoter(u); !s.hasFurtherVoter(u) && (voter == nil || u.countVotesOf(voter.name) >= maximumVotesPerWorker) {
 		if s.hasOnlyTrustedVote(u, w) {
@@ -212,6 +235,23 @@ func (s *Scheduler) decideVote(u *unit, w *worker, request *api.CompleteRequest)
 		}
 	}
 	return false
+}
+
+// decideByVerdicts is decideVote for an irreproducible unit, of which only the verdicts can be compared. A result without any
+// leaves them to its children.
+func (s *Scheduler) decideByVerdicts(u *unit, w *worker, request *api.CompleteRequest) bool {
+	own, verdictHashes := hashVerdicts(&request.Result), map[digest.Hash]bool{}
+	for _, cast := range u.votes {
+		if cast.verdictHash == own && cast.workerName != request.WorkerName && !own.IsZero() {
+			request.ConfirmedBy = cast.workerName
+			return true
+		}
+		verdictHashes[cast.verdictHash] = true
+	}
+	if !s.hasFurtherVoter(u) {
+		return len(u.votes) > 1 || own.IsZero() || !u.job.record.VerifiesResults
+	}
+	return (w == nil || !w.isDoubted()) && (own.IsZero() || len(verdictHashes) >= maximumHermeticResultCount)
 }
 
 // hasOnlyTrustedVote reports whether w, which may be nil, is the only worker that has voted on u and has earned trust.

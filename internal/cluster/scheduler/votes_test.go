@@ -88,6 +88,25 @@ func TestCheckerThatDiffersOnOneMachineDoesNotSuspendIt(t *testing.T) {
 	f.requireOutcome()
 }
 
+func TestVerdictsOfIrreproducibleUnitsAreStillConfirmed(t *testing.T) {
+	f := newFleet(t, 4)
+	f.spec.HasChecker = true
+	for index, w := range f.members {
+		addTiming := newVariation(uint64(index), 1, 1<<30)
+		w.modifyResult = func(result *job.Result) {
+			if addTiming(result); index == 3 {
+				hideFailures(result)
+			}
+		}
+	}
+	f.submitJobs(100)
+	f.finishJobs()
+	f.requireOutcome()
+	if limit := 100 * (1 + 2*fleetLeafCount) * 11 / 10; f.runCount > limit {
+		t.Errorf("%d units ran, expected at most %d: each root once, and each leaf twice", f.runCount, limit)
+	}
+}
+
 func TestTrustEndsTheSecondEvaluationAndSurvivesAnElection(t *testing.T) {
 	f := newFleet(t, 4)
 	f.earnTrust()
