@@ -24,7 +24,9 @@ type extent struct {
 // sector holds the changes to one sector. Its content is that of its visible extents, applied in their order.
 type sector struct {
 	extents []*extent
-	tails   []*tail
+	// firstExtent is the storage of extents while there is only one.
+	firstExtent [1]*extent
+	tails       []*tail
 	// isOrdered is trace.Guarantees.OrdersSector.
 	isOrdered bool
 	// writtenEnd is the end of the bytes that are written and not truncated, and peakEnd its maximum so far.
@@ -78,9 +80,16 @@ func compareAttempts(a, b attempt) int {
 	return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.time, b.time))
 }
 
+// maximumPresizedCount bounds the unused capacity of file.sectors where writes overwrite each other.
+const maximumPresizedCount = 1 << 12
+
 // addSectors sets f.sectors and f.pieceSize.
 func (f *file) addSectors(attempts []attempt, sectorSize int64) {
-	f.sectors = map[int64]*sector{}
+	sectorCount := int64(0)
+	for _, a := range attempts {
+		sectorCount += int64(len(a.Data)) / sectorSize
+	}
+	f.sectors = make(map[int64]*sector, min(sectorCount, maximumPresizedCount))
 	size, splitCalls := int64(0), map[*call]bool{}
 	for _, a := range attempts {
 		if a.piece != nil {
@@ -147,6 +156,7 @@ func (f *file) extendSector(end, sectorSize int64) *sector {
 	s := f.sectors[(end-1)/sectorSize]
 	if s == nil {
 		s = &sector{isOrdered: f.ordersSectors}
+		s.extents = s.firstExtent[:0]
 		f.sectors[(end-1)/sectorSize] = s
 	}
 	s.writtenEnd, s.peakEnd, f.peakEnd = max(s.writtenEnd, end), max(s.peakEnd, end), max(f.peakEnd, end)
@@ -154,6 +164,7 @@ func (f *file) extendSector(end, sectorSize int64) *sector {
 }
 
 func (f *file) addWrite(c *call, isRepeated bool, sectorSize int64) {
+	c.changes = slices.Grow(c.changes, len(c.Data)/int(sectorSize))
 	for start, end := range rules.SplitSectors(c.Offset, c.getEnd(), sectorSize) {
 		s := f.extendSector(end, sectorSize)
 		var inverted []*extent
