@@ -101,7 +101,7 @@ func (s *rowStore) storeRow(change row) {
 	if len(change.Value) == 0 {
 		delete(s.values, key)
 	} else {
-		s.values[key] = change.Value
+		s.values[key] = slices.Clone(change.Value) // It would keep its whole envelope in memory.
 		s.encodedSize += int64(maximumHeaderSize + len(key) + len(change.Value))
 	}
 }

@@ -172,14 +172,14 @@ func encodeEnvelope(header any, message []byte) []byte {
 	return append(append(binary.AppendUvarint(envelope, uint64(len(encoded))), encoded...), message...)
 }
 
-// decodeEnvelope is the inverse of encodeEnvelope.
+// decodeEnvelope is the inverse of encodeEnvelope. header and message alias envelope.
 func decodeEnvelope(envelope []byte, header any) (message []byte, isValid bool) {
 	rest, hasPrefix := bytes.CutPrefix(envelope, []byte(envelopePrefix))
 	length, width := binary.Uvarint(rest)
 	if !hasPrefix || width <= 0 || length > uint64(len(rest)-width) {
 		return nil, false
 	}
-	return rest[width:][length:], wire.Decode(rest[width:][:length], header) == nil
+	return rest[width:][length:], wire.DecodeInPlace(rest[width:][:length], header) == nil
 }
 
 // encodeValue is wire.Encode for the types of this package, all of whose values have an encoding.

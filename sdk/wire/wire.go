@@ -48,7 +48,8 @@ func (r Request) JoinPieces(messages *payload.Arena) Request {
 	if len(r.Pieces) == 0 {
 		return r
 	}
-	message := append(messages.Allocate(r.GetLength())[:0], r.Message...)
+	message := messages.Allocate(r.GetLength())[:0]
+	message = append(message, r.Message...)
 	for _, piece := range r.Pieces {
 		message = append(message, piece...)
 	}
