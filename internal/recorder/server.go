@@ -133,8 +133,12 @@ func (s *tracedServer) handleStep(message []byte) ([]byte, error) {
 			return nil, coder.err
 		}
 	}
-	// The output holds only the offset of a payload that is part of the request, so that needs no copy.
-	request := coder.request
+	// The output holds only the offset of a payload that is part of the request as it was sent. The server may change its own.
+	sent := payload.AcquireDirtyBuffer(len(coder.request))
+	defer sent.Release()
+	copy(sent.Bytes, coder.request)
+	coder.request = sent.Bytes
+	request := sent.Bytes
 	s.disk.retainPayload = func(data []byte) []byte {
 		offset := findInRequest(request, data)
 		if offset < 0 {

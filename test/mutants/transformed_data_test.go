@@ -7,7 +7,7 @@ import (
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-const rewritingScript = `
+const savingScript = `
 ranks = 2
 def save(io, rank):
     file = io.create("/part.%d.tmp" % rank, stripe_count = 2)
@@ -17,12 +17,16 @@ def save(io, rank):
     io.fsync_dir("/")
 def run(io, rank):
     save(io, rank)
+def check(io):
+    for rank in range(ranks):
+        if io.exists("/part.%d" % rank):
+            io.expect("/part.%d" % rank, 0, io.pattern(str(rank), 200000))
+`
+
+const savingRestart = `
 def restart(io, rank):
     if not io.exists("/part.%d" % rank):
         save(io, rank)
-def check(io):
-    for rank in range(ranks):
-        io.expect("/part.%d" % rank, 0, io.pattern(str(rank), 200000))
 `
 
 // listTransformingEdits gives storage servers that encode the slice encoded of each unit in place, and retain their requests.
@@ -42,10 +46,12 @@ func listTransformingEdits(encoded string) []overlay.Edit {
 func TestServerMayChangeAndRetainItsRequests(t *testing.T) {
 	testutil.SkipLongTest(t)
 	t.Parallel()
-	scriptPath := writeWorkload(t, rewritingScript)
-	for encoded, expectedStatus := range map[string]int{"unit": exitPassed, "unit[:min(len(unit), 60000)]": exitFailed} {
-		if err := compareCheckStatus(t, expectedStatus, "--target", buildChangedTarget(t, listTransformingEdits(encoded)...), scriptPath); err != nil {
-			t.Errorf("the servers encode %s: %v", encoded, err)
-		}
+	correctPath := buildChangedTarget(t, listTransformingEdits("unit")...)
+	if err := compareCheckStatus(t, exitPassed, "--target", correctPath, writeWorkload(t, savingScript+savingRestart)); err != nil {
+		t.Errorf("the servers encode whole units: %v", err)
+	}
+	damagingPath := buildChangedTarget(t, listTransformingEdits("unit[:min(len(unit), 60000)]")...)
+	if err := compareCheckStatus(t, exitFailed, "--target", damagingPath, writeWorkload(t, savingScript)); err != nil {
+		t.Errorf("the servers omit the end of a unit: %v", err)
 	}
 }
