@@ -52,6 +52,7 @@ func (c *call) interpretCall() error {
 	}
 	if c.isAllocating {
 		c.handleReturn = c.recordAllocation
+		c.watchOverwrite()
 	}
 	c.watchResult()
 	return nil
@@ -100,7 +101,10 @@ func (c *call) addRead(target *input, offset, length uint64) {
 		c.addAccess(target, image.Access{Kind: image.StatusAccess})
 	}
 	const limit = image.WholeLength
-	c.addAccess(target, image.Access{Kind: image.ContentAccess, Offset: int64(min(offset, limit)), Length: int64(min(length, limit))})
+	start := min(offset, limit)
+	for gap := range target.overwritten.iterateGaps(byteRange{start, start + min(length, limit)}) {
+		c.addAccess(target, image.Access{Kind: image.ContentAccess, Offset: int64(gap.start), Length: int64(gap.end - gap.start)})
+	}
 }
 
 func (c *call) getArgument(index int) uint64 { return *ptrace.GetArgumentRegister(&c.registers, index) }

@@ -26,6 +26,9 @@ type input struct {
 	isWritable                       bool
 	isPinned, isOpened, isStatusRead bool
 
+	// overwritten has the bytes that the checker has replaced or truncated.
+	overwritten rangeSet
+
 	// time and size are those at the start of the run.
 	time unix.Timespec
 	size int64
