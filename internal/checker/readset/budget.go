@@ -80,16 +80,17 @@ func isSectorNode(g *persistence.Graph, node persistence.Node) bool {
 	return len(effects) > 0 && effects[0].Kind == persistence.SetSector
 }
 
-// takeWidthProbe adds the probe that shows whether the checker reads on after an early loss in the widest class.
-func (s *Search) takeWidthProbe(g *persistence.Graph) {
+// takeWidthProbes loses the first and the last unsynced sector of the widest class. The former shows whether the checker reads on after a loss.
+func (s *Search) takeWidthProbes(g *persistence.Graph) {
 	required := s.Runs[s.widestIndex].In
 	s.ProbedWidth = len(required)
-	for _, node := range slices.Backward(required) {
-		if isSectorNode(g, node) {
-			probe := &Probe{Earlier: g.GetEvent(node), Later: g.GetEvent(required[0]), FirstLost: node, EndLost: node + 1}
-			s.Round = append(s.Round, Request{Parent: noParent, Probe: probe})
-			return
-		}
+	sectors := slices.DeleteFunc(slices.Clone(required), func(node persistence.Node) bool { return !isSectorNode(g, node) })
+	if len(sectors) == 0 {
+		return
+	}
+	for _, node := range slices.Compact([]persistence.Node{sectors[len(sectors)-1], sectors[0]}) {
+		probe := &Probe{Earlier: g.GetEvent(node), Later: g.GetEvent(required[0]), FirstLost: node, EndLost: node + 1}
+		s.Round = append(s.Round, Request{Parent: noParent, Probe: probe})
 	}
 }
 

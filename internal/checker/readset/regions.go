@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/guard"
-	"lakemoor.example/crashcut/internal/model/image"
 	"lakemoor.example/crashcut/internal/model/persistence"
 )
 
@@ -80,6 +79,12 @@ func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Ru
 	if answer != guard.Satisfiable {
 		return Run{Request: request, HasNoClass: true, IsUndecided: answer == guard.Unknown, Cost: 1}, nil
 	}
+	if known := r.findDeclaredClass(s, pair); known != nil && request.isRegion() {
+		// Another torn content would be a new observation, so only the class can save this run.
+		run := Run{Request: request, HasNoClass: true, Cost: 1}
+		r.splitRegion(&run, region, known.getClass())
+		return run, nil
+	}
 	result, err := r.getOutcome(ctx, pair)
 	if err != nil {
 		return Run{}, err
@@ -93,7 +98,7 @@ func (r *Runner) runRequest(ctx context.Context, s *Search, request Request) (Ru
 	run.Request = request
 	run.Conditions = reads.conditions
 	if request.isRegion() {
-		r.splitRegion(&run, region, dependencies)
+		r.splitRegion(&run, region, constraints{guard.Cube{In: dependencies.In, Out: run.Out}, run.Conditions})
 		for _, file := range reads.tornFiles {
 			run.Declarations = append(run.Declarations, file.declaration)
 		}
@@ -120,9 +125,9 @@ func countSectors(g *persistence.Graph, nodes []persistence.Node) int {
 	return len(isWritten)
 }
 
-// splitRegion sets the splits of run to the dependencies and conditions that its region leaves open, and the level of each part.
+// splitRegion sets the splits of run to the nodes and conditions of class that its region leaves open, and the level of each part.
 // A micro-operation follows its event, so that the crashes before a call are apart from those that lose a part of it.
-func (r *Runner) splitRegion(run *Run, region constraints, dependencies image.Dependencies) {
+func (r *Runner) splitRegion(run *Run, region, class constraints) {
 	defer r.class.Undo(0)
 	g := r.graph
 	for _, node := range region.In {
@@ -144,7 +149,7 @@ func (r *Runner) splitRegion(run *Run, region constraints, dependencies image.De
 		}
 		run.Levels = append(run.Levels, uint8(min(level, maxLevel)))
 	}
-	for _, node := range dependencies.In {
+	for _, node := range class.In {
 		for _, split := range [...]persistence.Node{g.GetEventNode(g.GetEvent(node)), node} {
 			if r.class.GetValue(split) == persistence.Undecided {
 				addLevel(split)
@@ -153,7 +158,7 @@ func (r *Runner) splitRegion(run *Run, region constraints, dependencies image.De
 			}
 		}
 	}
-	for _, node := range run.Out { // The largest pair of a region lacks no node that the region leaves open.
+	for _, node := range class.Out { // The largest pair of a region lacks no node that the region leaves open.
 		if r.class.GetValue(node) == persistence.Undecided {
 			addLevel()
 			run.OutSplits = append(run.OutSplits, node)
@@ -162,7 +167,7 @@ func (r *Runner) splitRegion(run *Run, region constraints, dependencies image.De
 	}
 	region.In = slices.Concat(region.In, run.Splits)
 	region.Out = slices.Concat(region.Out, run.OutSplits)
-	run.ConditionSplits = r.selectOpenConditions(region, run.Conditions)
+	run.ConditionSplits = r.selectOpenConditions(region, class.conditions)
 	for range run.ConditionSplits {
 		addLevel()
 	}

@@ -42,7 +42,7 @@ type Run struct {
 	Damage string
 	// HasNoFiles is whether the checker could not run, because the recovery or a read of the file system has no result.
 	HasNoFiles bool
-	// HasNoClass is set if the region is empty, or the class would rest on a declaration without having tests.
+	// HasNoClass is set if the region is empty, an earlier run has the class, or that would rest on a declaration without having tests.
 	HasNoClass bool
 	// IsUndecided is set with HasNoClass if the region may have pairs, although the solver has found none.
 	IsUndecided bool
@@ -73,7 +73,7 @@ type Search struct {
 	ProbeCount  int
 	// TestCount is 0 until the tests of the declarations have been taken.
 	TestCount int
-	// ProbedWidth is the width of the class for which the last takeWidthProbe ran.
+	// ProbedWidth is the width of the class for which the last takeWidthProbes ran.
 	ProbedWidth int
 
 	// The other fields summarize the first indexedCount runs.
@@ -198,12 +198,14 @@ func (s *Search) PlanRound(g *persistence.Graph, spec job.Spec) {
 		roundLength = max(minEarlyRoundLength, len(s.Runs))
 	}
 	regionBudget := budgets.complete
+	if s.maxWidth >= max(minLongWidth, 2*s.ProbedWidth) {
+		s.takeWidthProbes(g)
+	}
 	switch {
+	case len(s.Round) > 0:
 	case s.regionCost+s.estimateRunCount(openCount)*meanCost > budgets.complete:
 		regionBudget = budgets.sample - budgets.probes
 		s.takeProbes(g, min(roundLength, int((budgets.probes-s.probeCost)/meanCost)))
-	case s.maxWidth >= max(minLongWidth, 2*s.ProbedWidth):
-		s.takeWidthProbe(g)
 	case s.isLong(openCount) && (s.ProbeCount == 0 || !s.hasFailure() && s.probeCost < earlyProbeBudget):
 		s.takeProbes(g, minEarlyRoundLength)
 	}
@@ -256,9 +258,10 @@ func (r *Run) getClass() constraints {
 
 // containsPair is false for a class with conditions.
 func (r *Run) containsPair(pair persistence.Set) bool {
-	if r.HasNoClass || len(r.Conditions) > 0 {
-		return false
-	}
+	return !r.HasNoClass && len(r.Conditions) == 0 && r.agreesOnNodes(pair)
+}
+
+func (r *Run) agreesOnNodes(pair persistence.Set) bool {
 	for _, node := range r.Out {
 		if pair.Contains(node) {
 			return false

@@ -125,6 +125,20 @@ func (r *Runner) buildFormula(table *guard.Table, c constraints) guard.Guard {
 	return table.And(operands...)
 }
 
+// findDeclaredClass returns a run of s whose class rests on a declaration and has pair, or nil.
+func (r *Runner) findDeclaredClass(s *Search, pair persistence.Set) *Run {
+	isViolated := func(condition Condition) bool {
+		file := r.getDeclaredFile(condition.File)
+		return file.Table.Evaluate(file.formulas[condition.Version], pair) != condition.Holds
+	}
+	for index := range s.Runs {
+		if run := &s.Runs[index]; len(run.Declarations) > 0 && run.agreesOnNodes(pair) && !slices.ContainsFunc(run.Conditions, isViolated) {
+			return run
+		}
+	}
+	return nil
+}
+
 // chooseTests returns pairs of class that tear files in different ways.
 func (r *Runner) chooseTests(class constraints, files []tornFile) (tests []Test) {
 	table := guard.NewTable(r.graph) // The pairs must not depend on the earlier runs of the unit.

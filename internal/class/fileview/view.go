@@ -22,9 +22,10 @@ type View struct {
 	changes map[int][]persistence.Node
 
 	// The other fields describe the files of the current pair. image is nil if they cannot all be read.
-	image  *image.Image
-	files  []image.File
-	byPath map[string]*Node
+	image     *image.Image
+	files     []image.File
+	byPath    map[string]*Node
+	fileSizes map[*Node]int64
 }
 
 // NewView validates a description, which comes from a target.
@@ -59,6 +60,7 @@ func (v *View) setPair(pair persistence.Set) {
 		return
 	}
 	v.selectPair(pair)
+	v.fileSizes = map[*Node]int64{}
 	v.image, v.files, v.byPath = nil, nil, map[string]*Node{}
 	if v.isTrue(v.roots[0]) && v.addFiles(v.nodes[0], "/", map[*Node]bool{}) {
 		v.image, _ = image.NewFromFiles(v.files, v.sectorSize) // Such files break the file system's own contract.
@@ -100,6 +102,7 @@ func (v *View) addContent(node *Node, nodePath string) bool {
 		return false
 	}
 	file := image.File{Path: nodePath, Size: size.Number}
+	v.fileSizes[node] = file.Size
 	for _, cases := range node.Sectors[:(file.Size+v.sectorSize-1)/v.sectorSize] {
 		sector := v.findCase(cases)
 		if sector == nil {
@@ -141,7 +144,7 @@ func (v *View) addAccess(access image.Access, sizes map[*Node]*Case) {
 		}
 	case node == nil || access.Kind == image.AttributeAccess || access.Kind == image.LinkCountAccess:
 	case access.Kind == image.BytesAccess:
-		v.addRange(node, access.Offset, min(access.Offset+access.Length, v.findCase(node.Size).Number))
+		v.addRange(node, access.Offset, min(access.Offset+access.Length, v.fileSizes[node]))
 	case node.IsDirectory:
 		for _, name := range slices.Sorted(maps.Keys(node.Entries)) {
 			// The link count of a directory reveals only its subdirectories.
