@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"lakemoor.example/crashcut/test/testutil"
@@ -35,4 +36,15 @@ func TestCheckerRunsOnlyWithTheSoftwareOfItsSubmitter(t *testing.T) {
 	w.requireText(w.runCommand(3, submit...).stdout, "differ from the submitter's", "--environment DIR")
 	w.runCommand(0, append(submit, "--unpinned")...)
 	w.requireText(w.runCommand(2, append(submit, "--environment", "cluster")...).stderr, "conda-meta or pyvenv.cfg")
+}
+
+func TestRejectionOfTheUncrashedFilesIsAnError(t *testing.T) {
+	w := newWorkspace(t)
+	w.importChecker("job", `[ ! -e "$1/s/b" ] || { echo unknown option; exit 1; }`)
+	for _, engine := range []string{"classes", "explicit"} {
+		output := w.runCommand(5, "check", "--engine", engine, "job.trace").stdout
+		if w.requireText(output, "without a crash", "unknown option"); strings.Contains(output, "finding") {
+			t.Errorf("--engine %s reports a finding:\n%s", engine, output)
+		}
+	}
 }

@@ -6,6 +6,7 @@
 package explicit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,7 +143,7 @@ func (t *tally) executeUnit(ctx context.Context, unit job.Unit, environment job.
 
 func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, error) {
 	if len(unit.Payload) == 0 {
-		if err := t.rejectScriptError(ctx); err != nil {
+		if err := cmp.Or(t.rejectScriptError(ctx), t.rejectCheckerError(ctx)); err != nil {
 			return nil, err
 		}
 		total := countTotal(t.graph)
@@ -171,6 +172,22 @@ func (t *tally) exploreUnit(ctx context.Context, unit job.Unit) ([]job.Unit, err
 		return t.exploreRegion(ctx, &sample{closures: t.closures, strata: p.Strata}, p)
 	}
 	return t.exploreRegion(ctx, newLattice(t.closures, t.builder, t.limits, p.Decisions, p.Ranges), p)
+}
+
+// rejectCheckerError returns a *protocol.TargetError if a checker program rejects the first execution without a crash.
+func (e *Evaluator) rejectCheckerError(ctx context.Context) error {
+	if !e.graph.Trace.HasCheckerProgram() || e.graph.Trace.Execution.Index > 0 {
+		return nil
+	}
+	uncrashed, omitsRecovery := finding.GetUncrashedState(e.graph)
+	if omitsRecovery && e.graph.Trace.Target != "" { // Recovery may have discarded a write.
+		return nil
+	}
+	failures, err := e.listFailures(ctx, uncrashed)
+	if message := finding.DescribeCheckerError(failures); message != "" {
+		return &protocol.TargetError{Message: message}
+	}
+	return err
 }
 
 // rejectScriptError returns a *protocol.TargetError if the first execution raises an interpreter error without a crash.

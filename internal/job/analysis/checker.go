@@ -61,6 +61,8 @@ type checkerState struct {
 	Replays map[digest.Hash]protocol.ReplayResult
 	// PublishedDamageCount is set by publishEarlyFindings.
 	PublishedDamageCount int
+	// HasHandledUncrashedFailure is set by handleUncrashedFailure.
+	HasHandledUncrashedFailure bool
 }
 
 // checkerRuns selects the requests from First up to End in the round of a checkerState.
@@ -212,6 +214,9 @@ func (c *checkerUnit) splitRuns(whole checkerRuns, partLength int) (units []job.
 // continueSearch runs small rounds itself, and leaves the first large one to other units.
 func (c *checkerUnit) continueSearch() (job.Result, error) {
 	for {
+		if c.hasNewUncrashedFailure() {
+			return c.handleUncrashedFailure()
+		}
 		// One damage at a time, so that the first finding does not wait for the shrinking of the others.
 		if part, damageCount := c.Search.SelectEarlyFailures(c.PublishedDamageCount + 1); damageCount > c.PublishedDamageCount {
 			return c.publishEarlyFindings(part, damageCount)

@@ -31,6 +31,18 @@ func DescribeScriptError(failures []task.Failure) string {
 	return slices.MinFunc(failures, CompareFailures).Message + " (an error in the script, because it occurs without a crash)"
 }
 
+// DescribeCheckerError is DescribeScriptError for a checker program. A failure of a lower layer explains that of the checker.
+func DescribeCheckerError(failures []task.Failure) string {
+	if len(failures) == 0 || slices.ContainsFunc(failures, func(f task.Failure) bool { return f.Layer != task.Application }) {
+		return ""
+	}
+	message := "the checker rejects the files that the program leaves without a crash, so it cannot judge a crash: " + failures[0].Damage
+	if failures[0].Message != failures[0].Damage {
+		message += ": " + failures[0].Message
+	}
+	return message
+}
+
 // DescribeDamage returns the damage of failure as reports print it. IDs use failure.Damage, because one cause can
 // end a check at an assertion in one state, and with an interpreter error in another.
 func DescribeDamage(failure task.Failure) string {
