@@ -57,10 +57,10 @@ func (c *call) watchOverwrite() {
 		return
 	}
 	position, flags, err := ptrace.ReadDescription(c.taskID, int32(c.getArgument(0)))
-	// The offset of an append depends on the size, and another task could move the position first.
-	if err != nil || flags&unix.O_APPEND != 0 || number == unix.SYS_WRITE && len(c.tasks) > 1 {
+	if err != nil || flags&unix.O_APPEND != 0 { // The offset of an append depends on the size.
 		return
 	}
+	c.usesPosition = number == unix.SYS_WRITE
 	handleReturn := c.handleReturn
 	c.handleReturn = func(registers *unix.PtraceRegs) error {
 		switch result := registers.Rax; {

@@ -23,6 +23,8 @@ var (
 const (
 	// furtherExecutionDivisor reduces a sample after the first execution, because the others make the same kinds of calls.
 	furtherExecutionDivisor = 4
+	// explainedNodeBudget bounds the nodes in the failing classes of a sample, to which the time of their explanation is proportional.
+	explainedNodeBudget = 16_384
 	// testBudget is what the tests of declarations get beyond minTestCount, and beyond one for each class.
 	testBudget, minTestCount = 96, 16
 )
@@ -92,6 +94,27 @@ func (s *Search) takeWidthProbes(g *persistence.Graph) {
 		probe := &Probe{Earlier: g.GetEvent(node), Later: g.GetEvent(required[0]), FirstLost: node, EndLost: node + 1}
 		s.Round = append(s.Round, Request{Parent: noParent, Probe: probe})
 	}
+}
+
+// omitWideFailures returns the indexes of the failing runs whose states stay unexplorable, because their explanation would exceed
+// explainedNodeBudget. A complete search has none, and each damage keeps its narrowest class.
+func (s *Search) omitWideFailures(isComplete bool) (isOmitted map[int]bool) {
+	var indexes []int
+	for index := range s.Runs {
+		if !isComplete && s.Runs[index].Damage != "" {
+			indexes = append(indexes, index)
+		}
+	}
+	countNodes := func(index int) int { return len(s.Runs[index].In) + len(s.Runs[index].Out) }
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(countNodes(a), countNodes(b)) })
+	isOmitted = map[int]bool{}
+	hasClass, nodeCount := map[string]bool{}, 0
+	for _, index := range indexes {
+		nodeCount += countNodes(index)
+		isOmitted[index] = nodeCount > explainedNodeBudget && hasClass[s.Runs[index].Damage]
+		hasClass[s.Runs[index].Damage] = true
+	}
+	return isOmitted
 }
 
 // takeTests adds the tests of all classes that rest on a declaration. It takes one of each class in turn, and starts each at another.

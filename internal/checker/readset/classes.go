@@ -35,9 +35,11 @@ func (r *Runner) GetClasses(s *Search, table *guard.Table, failingPairs []persis
 	for _, pair := range failingPairs {
 		failed = append(failed, table.NewSingleton(pair))
 	}
+	isOmitted := s.omitWideFailures(isComplete)
 	for index, run := range s.Runs {
 		// Regions cover the other runs of a complete search. Only that has tested its declarations.
-		if run.HasNoClass || isComplete && run.Request.Probe != nil && run.Damage == "" || !isComplete && len(run.Declarations) > 0 {
+		if run.HasNoClass || isOmitted[index] ||
+			isComplete && run.Request.Probe != nil && run.Damage == "" || !isComplete && len(run.Declarations) > 0 {
 			classes[index] = guard.False
 			continue
 		}

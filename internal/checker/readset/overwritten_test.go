@@ -14,6 +14,7 @@ func TestBytesThatTheCheckerHasOverwrittenAreNoDependency(t *testing.T) {
 	const overwrite = "dd if=/dev/zero of=f conv=notrunc status=none bs=4096 "
 	const python = "/usr/bin/python3 -S -c 'import os; f = os.open(\"f\", os.O_RDWR"
 	for command, sectorCount := range map[string]int{
+		overwrite + "count=2; cat f":                                                                        1,
 		"truncate -s 4096 f; truncate -s 12288 f; cat f":                                                    1,
 		"exec " + python + "); os.pwrite(f, bytes(8192), 0); print(os.read(f, 12288))'":                     1,
 		"exec " + python + "); os.write(f, bytes(8191)); print(os.pread(f, 12288, 0))'":                     2,

@@ -198,11 +198,7 @@ func (s *Search) PlanRound(g *persistence.Graph, spec job.Spec) {
 		roundLength = max(minEarlyRoundLength, len(s.Runs))
 	}
 	regionBudget := budgets.complete
-	if s.maxWidth >= max(minLongWidth, 2*s.ProbedWidth) {
-		s.takeWidthProbes(g)
-	}
 	switch {
-	case len(s.Round) > 0:
 	case s.regionCost+s.estimateRunCount(openCount)*meanCost > budgets.complete:
 		regionBudget = budgets.sample - budgets.probes
 		s.takeProbes(g, min(roundLength, int((budgets.probes-s.probeCost)/meanCost)))
@@ -212,6 +208,9 @@ func (s *Search) PlanRound(g *persistence.Graph, spec job.Spec) {
 	if len(s.Round) == 0 && s.regionCost < regionBudget {
 		limit := min(roundLength, int((regionBudget-s.regionCost+meanCost-1)/meanCost))
 		s.takeRegions(level, min(limit, s.regionCounts[level]-s.TakenCounts[level]))
+	}
+	if s.maxWidth >= max(minLongWidth, 2*s.ProbedWidth) {
+		s.takeWidthProbes(g)
 	}
 }
 
