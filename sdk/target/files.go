@@ -1,8 +1,10 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/class/explore"
@@ -43,7 +45,7 @@ func (s *service) RecordHistories(request protocol.HistoryRequest) error {
 	if s.definition.FileAccess == nil {
 		return errNoFileAccess
 	}
-	sources, err := tracefile.ReadExecutions(request.TracePath)
+	sources, err := tracefile.ReadExecutionRange(request.TracePath, request.Part.First, cmp.Or(request.Part.End, trace.MaxStoredExecutionCount))
 	if err != nil {
 		return protocol.MarkTransient(err) // The service has validated the trace.
 	}
@@ -66,7 +68,28 @@ func (s *service) RecordHistories(request protocol.HistoryRequest) error {
 		recorded.Execution.Coverage = []trace.ScheduleCoverage{{Kind: trace.TracerEngine}}
 	}
 	executions[0].Execution.Coverage = append(executions[0].Execution.Coverage, histories[0].Coverage...)
+	if request.Part.End > 0 {
+		return s.writePart(request, executions)
+	}
 	return s.writeTrace(request.OutputPath, executions...)
+}
+
+func (s *service) writePart(request protocol.HistoryRequest, executions []*trace.Trace) error {
+	sourceLiterals, err := tracefile.ReadLiterals(request.TracePath)
+	if err != nil {
+		return protocol.MarkTransient(err)
+	}
+	for _, recorded := range executions {
+		s.definition.declareSystem(recorded)
+	}
+	content, err := tracefile.EncodePart(executions, sourceLiterals)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(request.OutputPath, content, 0o600); err != nil {
+		return protocol.MarkTransient(err)
+	}
+	return nil
 }
 
 // recordPlacements returns the executions of history on servers whose disks are like template, one per placement.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lakemoor.example/crashcut/internal/base/digest"
-	"lakemoor.example/crashcut/internal/base/version"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/model/trace"
@@ -76,26 +75,6 @@ func dispatchJobUnit(ctx context.Context, spec job.Spec, unit job.Unit, environm
 	return result, err
 }
 
-// startHistories is the root unit of a traced program. It records its calls on spec.Target, and lists the units of the executions.
-func startHistories(ctx context.Context, spec job.Spec, environment job.Environment, tracePath string) (job.Result, error) {
-	result, stored, err := recording.RecordHistories(ctx, spec, environment, tracePath)
-	if stored.ExecutionCount > 1 {
-		result.Children = listExecutionUnits(digest.Hash{}, stored.ExecutionCount)
-	} else if stored.ExecutionCount == 1 {
-		result.Children = []job.Unit{{}}
-	}
-	if stored.ExecutionCount > 0 && lacksTracerSearch(stored.First) {
-		result.Summary.AddCoverage(report.CoverageEntry{Kind: report.ScheduleBound, Text: sdktrace.TestedSchedules})
-	}
-	return result, err
-}
-
-// lacksTracerSearch reports whether the tracer of another engine has made first, and has stated no bound.
-func lacksTracerSearch(first sdktrace.Execution) bool {
-	return !slices.Contains(first.Coverage, sdktrace.ScheduleCoverage{Kind: sdktrace.TracerEngine, Text: version.Engine}) &&
-		!slices.ContainsFunc(first.Coverage, func(entry sdktrace.ScheduleCoverage) bool { return entry.Kind == sdktrace.ScheduleBound })
-}
-
 // lacksScheduleSearch reports whether spec.Target has not searched the schedules and placements of the trace at tracePath,
 // which does not state a bound itself. The search of another build rests on that build's recovery, oracle and engine.
 // For a traced program, the tracer of this engine must have made the search.
@@ -115,8 +94,8 @@ func lacksScheduleSearch(spec job.Spec, tracePath string) bool {
 func startTrace(result *job.Result, stored recording.StoredTrace, isSearching bool) {
 	switch {
 	case stored.First.IsDeferred():
-		plan := selectionArguments{Trace: stored.Hash, JudgesOnlyRaces: isSearching}.listPlanUnits(stored)
-		result.Children = append(plan, listStoredExecutionUnits(stored.Hash, stored)...)
+		result.Children = selectionArguments{Trace: stored.Hash, JudgesOnlyRaces: isSearching}.listPlanUnits(stored)
+		result.Children = append(result.Children, listStoredExecutionUnits(stored.Hash, stored)...)
 	case stored.ExecutionCount == 1:
 		result.Children = []job.Unit{{}}
 	default:

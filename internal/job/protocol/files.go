@@ -32,6 +32,13 @@ type FileTarget interface {
 type HistoryRequest struct {
 	// TracePath is a trace for which trace.HasHistory holds.
 	TracePath, OutputPath string
+	// Part, unless zero, selects some histories of a history trace. The output is then the result of trace.EncodePart.
+	Part HistoryRange
+}
+
+// HistoryRange is the executions of a history trace from First up to End.
+type HistoryRange struct {
+	First, End int
 }
 
 // RecoveredFiles is the content of a file system after the recovery of a whole image. Files is valid only if Verdict passes.

@@ -18,27 +18,42 @@ func NeedsHistoryRecording(spec job.Spec, tracePath string) bool {
 	return err == nil && !spec.Target.IsZero() && trace.HasHistory(first) && (first.IsHistory || first.Target != spec.Target.String())
 }
 
-// RecordHistories records the calls of the trace at tracePath on spec.Target, and stores the resulting trace. A call that
-// the target refuses is a result with an Error.
-func RecordHistories(
-	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string,
-) (result job.Result, stored StoredTrace, err error) {
+// RecordHistories records the calls of spec.Trace on spec.Target, and stores the resulting trace. A call that the target refuses is
+// a result with an Error.
+func RecordHistories(ctx context.Context, spec job.Spec, environment job.Environment) (result job.Result, stored StoredTrace, err error) {
+	result, err = runHistoryRecorder(ctx, spec, environment, protocol.HistoryRange{}, func(outputPath string, result *job.Result) (err error) {
+		result.Summary.Recording = &report.Recording{}
+		stored, err = StoreTrace(ctx, spec, environment, outputPath, result)
+		return err
+	})
+	return result, stored, err
+}
+
+// runHistoryRecorder has the target record part, and passes its output to storeOutput.
+func runHistoryRecorder(
+	ctx context.Context, spec job.Spec, environment job.Environment, part protocol.HistoryRange,
+	storeOutput func(outputPath string, result *job.Result) error,
+) (result job.Result, err error) {
+	tracePath, err := environment.GetBlobPath(ctx, spec.Trace)
+	if err != nil {
+		return result, err
+	}
 	client, inputPath, err := protocol.AcquireRecorder(ctx, environment, spec, tracePath)
 	if err != nil {
-		return result, stored, err
+		return result, err
 	}
 	defer func() {
 		client.Close()
 		result.Summary.Statistics.CPUSeconds += client.GetCPUSeconds()
 	}()
-	request := protocol.HistoryRequest{TracePath: inputPath, OutputPath: filepath.Join(client.GetDirectory(), traceName)}
+	request := protocol.HistoryRequest{TracePath: inputPath, OutputPath: filepath.Join(client.GetDirectory(), traceName), Part: part}
 	err = client.RecordHistories(request)
 	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
-		return job.Result{Error: "the target cannot repeat the calls of the traced program: " + targetError.Message}, stored, nil
+		// The job's error is then the least of its parts, in any order.
+		return job.Result{Error: "the target cannot repeat the calls of the traced program: " + targetError.Message, KeepsOtherUnits: part.End > 0}, nil
 	} else if err != nil {
-		return result, stored, err
+		return result, err
 	}
-	result.Summary.Recording = &report.Recording{}
-	stored, err = StoreTrace(ctx, spec, environment, request.OutputPath, &result)
-	return result, stored, err
+	err = storeOutput(request.OutputPath, &result)
+	return result, err
 }

@@ -22,17 +22,10 @@ func encodePieces(executions []*Trace) ([][]byte, error) {
 	c := container{header: getHeader(executions[0])}
 	splitter := newPayloadSplitter(c.header)
 	for _, t := range executions {
-		if err := Validate(t); err != nil {
+		added, err := encodeExecution(t, splitter)
+		if err != nil {
 			return nil, err
 		}
-		records := writer{data: make([]byte, 0, 2*eventSize*len(t.Events))}
-		if err := encodeRecords(&records, t, splitter); err != nil {
-			return nil, err
-		}
-		if len(records.data) > MaxRecordBytes {
-			return nil, fmt.Errorf("%d bytes of records exceed the limit of %d", len(records.data), MaxRecordBytes)
-		}
-		added := storedExecution{eventCount: len(t.Events), callCount: len(t.Calls), records: compressSection(records.data)}
 		if !c.header.hasSharedLiterals() {
 			literals, _ := splitter.literals.encodeSection()
 			added.literals, splitter = literals.section, newPayloadSplitter(c.header)
@@ -42,6 +35,21 @@ func encodePieces(executions []*Trace) ([][]byte, error) {
 	var mappedPieces [][]byte
 	c.literals, mappedPieces = splitter.literals.encodeSection()
 	return c.encodeFile(mappedPieces)
+}
+
+// encodeExecution validates t, and returns its records. splitter collects its literal bytes.
+func encodeExecution(t *Trace, splitter *payloadSplitter) (storedExecution, error) {
+	if err := Validate(t); err != nil {
+		return storedExecution{}, err
+	}
+	records := writer{data: make([]byte, 0, 2*eventSize*len(t.Events))}
+	if err := encodeRecords(&records, t, splitter); err != nil {
+		return storedExecution{}, err
+	}
+	if len(records.data) > MaxRecordBytes {
+		return storedExecution{}, fmt.Errorf("%d bytes of records exceed the limit of %d", len(records.data), MaxRecordBytes)
+	}
+	return storedExecution{eventCount: len(t.Events), callCount: len(t.Calls), records: compressSection(records.data)}, nil
 }
 
 // Decode returns the validated trace that Encode stored in content. It does not retain content.
@@ -88,6 +96,27 @@ func (c *container) decodeFirstExecution(payloads *payloadDecoder) (*Trace, erro
 		return nil, err
 	}
 	return t, nil
+}
+
+// decodeExecutions returns all executions of c with their data. sourceLiterals is nil unless c is a part.
+func (c *container) decodeExecutions(sourceLiterals []byte) (executions []*Trace, err error) {
+	var literals []byte
+	for index := range c.executions {
+		selected := *c
+		if err := selected.selectExecution(index); err != nil {
+			return nil, err
+		}
+		payloads := &payloadDecoder{needsData: true, remainingBytes: MaxPayloadBytes, literals: literals, sourceLiterals: sourceLiterals}
+		t, err := selected.decodeFirstExecution(payloads)
+		if err != nil {
+			return nil, err
+		}
+		if c.header.hasSharedLiterals() {
+			literals = payloads.literals
+		}
+		executions = append(executions, t)
+	}
+	return executions, nil
 }
 
 // selectExecution removes the other executions from c.

@@ -62,24 +62,17 @@ func ReadExecutionWithData(path string, index int) (*Trace, error) {
 
 // ReadExecutions is ReadFile for all executions of a binary trace, which share the memory of their payloads.
 func ReadExecutions(path string) ([]*Trace, error) {
-	return readContainer(path, func(c *container) (executions []*Trace, err error) {
-		var literals []byte
-		for index := range c.executions {
-			selected := *c
-			payloads := &payloadDecoder{needsData: true, remainingBytes: MaxPayloadBytes, literals: literals}
-			if err := selected.selectExecution(index); err != nil {
-				return nil, err
-			}
-			t, err := selected.decodeFirstExecution(payloads)
-			if err != nil {
-				return nil, err
-			}
-			if c.header.hasSharedLiterals() {
-				literals = payloads.literals
-			}
-			executions = append(executions, t)
+	return ReadExecutionRange(path, 0, MaxStoredExecutionCount)
+}
+
+// ReadExecutionRange is ReadExecutions for those from first up to end.
+func ReadExecutionRange(path string, first, end int) ([]*Trace, error) {
+	return readContainer(path, func(c *container) ([]*Trace, error) {
+		if first < 0 || first >= min(end, len(c.executions)) {
+			return nil, fmt.Errorf("the trace has %d executions, and none from %d up to %d", len(c.executions), first, end)
 		}
-		return executions, nil
+		c.executions = c.executions[first:min(end, len(c.executions))]
+		return c.decodeExecutions(nil)
 	})
 }
 

@@ -16,6 +16,8 @@ type payloadDecoder struct {
 	// remainingBytes is what the decoder may still allocate.
 	remainingBytes int
 	literals       []byte
+	// sourceLiterals precedes literals in a part.
+	sourceLiterals []byte
 	// literalEnd is the end of the last literal segment.
 	literalEnd int
 	extents    []extent
@@ -70,7 +72,9 @@ func (d *payloadDecoder) checkSegment(r *reader, element segment) int {
 	case !d.needsData:
 		return length
 	case element.source == literalSource:
-		sourceLength = len(d.literals)
+		var source []byte
+		source, element.offset = d.locateLiteral(element.offset)
+		sourceLength = len(source)
 	case element.source == extentSource && uint(element.index) < uint(len(d.extents)):
 		sourceLength = d.extents[element.index].length
 	case element.source == payloadSource && uint(element.index) < uint(len(d.payloads)):
@@ -82,12 +86,20 @@ func (d *payloadDecoder) checkSegment(r *reader, element segment) int {
 	return length
 }
 
+// locateLiteral returns the section that has the literal byte at offset, and its offset there.
+func (d *payloadDecoder) locateLiteral(offset int) ([]byte, int) {
+	if offset < len(d.sourceLiterals) {
+		return d.sourceLiterals, offset
+	}
+	return d.literals, offset - len(d.sourceLiterals)
+}
+
 // getSegment returns the bytes of a checked segment.
 func (d *payloadDecoder) getSegment(element segment) []byte {
 	var source []byte
 	switch element.source {
 	case literalSource:
-		source = d.literals
+		source, element.offset = d.locateLiteral(element.offset)
 	case payloadSource:
 		source = d.payloads[element.index]
 	case extentSource:
