@@ -35,6 +35,8 @@ It is removed. With MPI's threads a checker cannot fork, so the same verdict wou
 `examples/science/netcdf/check.star` takes seconds. The netCDF-4 variant had not finished after 4,400 runs. Restore it if classes can
 merge the sizes of a file.
 
+[Declarations](declarations.md) now give that verdict.
+
 ## What remained
 With narrow classes the search ran all kills of a 1 GB file before any loss, and met its first failure after 86 s. Probes now come first
 whenever many regions are open, which took that to 11 s. Ordering the probes by their position in the trace made it worse: 23 s.
