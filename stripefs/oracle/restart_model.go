@@ -255,7 +255,11 @@ func predictRead(read workload.RestartRead, named *modelObject) (expected starla
 	if length > stripefs.MaximumReadSize {
 		return nil, nil
 	}
-	return starlark.Bytes(named.content.readRange(offset, length)), (*stripefs.Client).ReadAll
+	data := named.content.getRange(offset, length)
+	if actual, isData := read.Result.(starlark.Bytes); isData && data.EqualsBytes(viewBytes(string(actual))) {
+		return actual, (*stripefs.Client).ReadAll // It saves assembling the same bytes.
+	}
+	return starlark.Bytes(viewString(data.GetBytes())), (*stripefs.Client).ReadAll
 }
 
 func isSameResult(actual, expected starlark.Value, named *modelObject) bool {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"lakemoor.example/crashcut/internal/model/changelog"
 	"lakemoor.example/crashcut/sdk/disk"
@@ -52,11 +53,22 @@ type loggedSize struct {
 
 // describeCallStack returns the positions of the calls in progress, innermost first.
 func (e *evaluator) describeCallStack() string {
-	description := e.position.String()
+	var storage [256]byte
+	description := appendPosition(storage[:0], e.position)
 	for current := e.frame; current.caller != nil; current = current.caller {
-		description += " " + current.callPosition.String()
+		description = appendPosition(append(description, ' '), current.callPosition)
 	}
-	return description
+	return string(description)
+}
+
+// appendPosition appends position.String(), which is too slow for each sector of a write.
+func appendPosition(text []byte, position syntax.Position) []byte {
+	if position.Line <= 0 || position.Col <= 0 {
+		return append(text, position.String()...)
+	}
+	text = append(append(text, position.Filename()...), ':')
+	text = append(strconv.AppendInt(text, int64(position.Line), 10), ':')
+	return strconv.AppendInt(text, int64(position.Col), 10)
 }
 
 // logCall describes the call whose changes follow. arguments are its stock ones.
