@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -67,7 +68,7 @@ func (m *measurement) runUnit(ctx context.Context, spec job.Spec, unit job.Unit,
 	for _, path := range transition.AddedPaths {
 		predecessor := timing
 		if parentPath, isJoin := strings.CutSuffix(path, "/j"); isJoin {
-			predecessor = m.findLastUnit(parentPath)
+			predecessor = cmp.Or(m.findLastUnit(parentPath), timing) // A subtree can consist of its join alone.
 		} else if len(result.Children)+len(result.Subtrees) == 0 || !strings.HasPrefix(path, timing.Path+"/") {
 			predecessor = m.findLastUnit(job.RootPath)
 		}
