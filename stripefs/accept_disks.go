@@ -59,7 +59,17 @@ func AcceptDisks(disks []disk.Disk) error {
 		func() error { return removeDuplicateNames(disks) },
 		func() error { return collectMovedFiles(disks) },
 		func() error { return advanceGenerations(disks) },
+		func() error { return markAllStopped(disks) },
 	)
+}
+
+func markAllStopped(disks []disk.Disk) error {
+	for server, local := range disks {
+		if err := markStopped(local); err != nil {
+			return fmt.Errorf("%s: %w", GetServerName(server), err)
+		}
+	}
+	return nil
 }
 
 // raiseEpochs keeps each metadata server from allocating an ID that an entry on either of them has.

@@ -64,15 +64,10 @@ func (c *connection) lowerJobBoots(boots *bootVerifiers) {
 	}
 }
 
-// resendUntilResponse waits for a server that is down as long as for a lock.
-func (c *connection) resendUntilResponse(requests []wire.Request) ([][]byte, error) {
-	return c.resendRequests(requests, isConnectionLost)
-}
-
 func isConnectionLost(err error) bool { return errors.Is(err, wire.ErrConnectionLost) }
 
-// resendRequests sends each of requests until it has a response, or needsResend is false for the error of an exchange.
-func (c *connection) resendRequests(requests []wire.Request, needsResend func(error) bool) (responses [][]byte, err error) {
+// resendUntilResponse sends each of requests until it has a response. It waits for a server that is down as long as for a lock.
+func (c *connection) resendUntilResponse(requests []wire.Request) (responses [][]byte, err error) {
 	responses = make([][]byte, len(requests))
 	for attempt, backoff := 0, initialBackoff; attempt < maximumAttempts; attempt, backoff = attempt+1, min(2*backoff, maximumBackoff) {
 		var indexes []int
@@ -87,7 +82,7 @@ func (c *connection) resendRequests(requests []wire.Request, needsResend func(er
 		for index, response := range received {
 			responses[indexes[index]] = response
 		}
-		if !needsResend(err) {
+		if !isConnectionLost(err) {
 			break
 		}
 		c.Sleep(backoff)

@@ -24,7 +24,11 @@ type journaledDisk struct {
 	hasNewCounts bool
 	// countStart is the index of the first of those changes that is not yet synced, and countEnd follows the last one of any count.
 	countStart, countEnd int
+	// identity is that of all its files. A snapshot keeps it, and a file-by-file copy has another.
+	identity string
 }
+
+func (d *journaledDisk) IdentifyFile(string) (string, error) { return "disk" + d.identity, nil }
 
 func (d *journaledDisk) applyChange(change diskChange) error {
 	d.hasNewCounts = false
@@ -122,7 +126,7 @@ func (c *faultyCluster) restartServer(server int, losesPower bool) {
 	for _, change := range previous.changes {
 		requireNoError(c.t, change(empty[0]))
 	}
-	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount, false, 0, previous.countEnd}
+	c.disks[server] = &journaledDisk{empty[0], c, slices.Clone(previous.changes), previous.syncedCount, false, 0, previous.countEnd, previous.identity}
 	handler, stop, err := stripefs.StartProcess(server, c.disks[server], &c.LocalCluster, c.model, "CLUSTER")
 	requireNoError(c.t, err)
 	c.handlers[server], c.stops[server] = handler, stop

@@ -182,7 +182,7 @@ func TestConflictReachesServerDespiteConnectionResets(t *testing.T) {
 
 func TestConflictReachesServerBehindARefusingFirewall(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectKnownBug(t, "a refusal by a firewall looks like a stopped server", compareLateWrites(t, wire.ErrConnectionRefused))
+	requireNoError(t, compareLateWrites(t, fmt.Errorf("%w: %w", wire.ErrConnectionLost, syscall.ECONNREFUSED)))
 }
 
 // compareLateWrites returns an error for each late write that has an effect. The storage servers keep running, and the first 50

@@ -1,7 +1,6 @@
 package stripefs
 
 import (
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,7 +85,6 @@ func (s *restartableServer) noteRename(entry Entry) {
 }
 
 // sendRenameConflicts follows a rename. It sends the clients with unfinished writes to the storage servers, which know no names.
-// It does not wait for one that is down, whose restart closes the connections of those clients.
 func (c *Client) sendRenameConflicts() error {
 	network, _ := c.network.(*clientNetwork)
 	if network == nil || len(network.writers) == 0 {
@@ -119,26 +117,13 @@ func (n *clientNetwork) sendWriteConflicts(envelope *requestEnvelope, reply *res
 	return n.sendConflicts(envelopes)
 }
 
-// sendConflicts resends each of envelopes until its server answers or refuses the connection. Only the latter shows that
-// the process has ended, and with it the connections that could deliver a late request.
+// sendConflicts waits for each server of envelopes, even one that refuses the connection: a firewall can do that for a running server.
 func (c *connection) sendConflicts(envelopes []requestEnvelope) error {
 	if len(envelopes) == 0 {
 		return nil
 	}
-	responses, err := c.resendRequests(c.encodeRequests(envelopes), func(error) bool { return false })
-	if !isConnectionLost(err) {
-		return err
-	}
-	mayBeRunning := func(err error) bool { return isConnectionLost(err) && !errors.Is(err, wire.ErrConnectionRefused) }
-	for index, response := range responses { // An exchange has one error for all its servers.
-		if len(response) > 0 {
-			continue
-		}
-		if _, err := c.resendRequests(c.encodeRequests(envelopes[index:][:1]), mayBeRunning); err != nil && !errors.Is(err, wire.ErrConnectionRefused) {
-			return err
-		}
-	}
-	return nil
+	_, err := c.resendUntilResponse(c.encodeRequests(envelopes))
+	return err
 }
 
 // noteRemoteConflicts precedes the update of the backup with batch. The inode of an entry, or an ancestor of its directory,

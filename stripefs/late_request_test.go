@@ -3,6 +3,7 @@ package stripefs_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -252,7 +253,7 @@ func TestLateWriteOrTruncateLeavesRenamedFileUnchanged(t *testing.T) {
 	}
 }
 
-func TestRenameWaitsForNoStorageServerThatIsDown(t *testing.T) {
+func TestRenameAfterUnfinishedWriteWaitsForStorageServerThatIsDown(t *testing.T) {
 	t.Parallel()
 	for _, paths := range [][2]string{{"/a/file", "/a/final"}, {"/a/file", "/final"}, {"/a", "/final"}} {
 		cluster, writeCount := startFaultyCluster(t, stripefs.DefaultModel), math.MaxInt
@@ -261,16 +262,18 @@ func TestRenameWaitsForNoStorageServerThatIsDown(t *testing.T) {
 		file := testutil.RequireValue(client.LookupPath("/a/file"))(t)
 		writeCount = 2 // The announcement and its backup.
 		requireError(t, writer.Write(file, []byte("dead"), 0), errKilled.Error())
-		lostCount := 0
-		cluster.lossError = wire.ErrConnectionRefused
+		const refusalCount = 50
+		messageCount := 0
+		cluster.lossError = fmt.Errorf("%w: %w", wire.ErrConnectionLost, syscall.ECONNREFUSED)
 		cluster.interceptMessage = func(server int) bool {
 			if server == stripefs.MetadataServerCount {
-				lostCount++
+				messageCount++
 			}
-			return server == stripefs.MetadataServerCount
+			return server == stripefs.MetadataServerCount && messageCount <= refusalCount
 		}
-		if runCalls(t, client, newRenameCall(paths[0], paths[1])); lostCount != 2 {
-			t.Errorf("rename %v has sent %d requests to the server that is down, expected 2", paths, lostCount)
+		runCalls(t, client, newRenameCall(paths[0], paths[1]))
+		if messageCount != refusalCount+2 {
+			t.Errorf("rename %v has %d messages of the server, expected %d refusals, a request and its response", paths, messageCount, refusalCount)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func StartProcess(
 		return err
 	}, local)
 	if err == nil {
-		err = m.server.record.restoreCounters(local)
+		err = cmp.Or(m.server.record.restoreCounters(local), markRunning(local))
 	}
 	if err != nil {
 		return nil, nil, err
@@ -105,6 +105,9 @@ func StartProcess(
 	m.server.flushDelay, m.server.countsSyncs, m.server.guarantees = flushDelay, true, guarantees
 	return m.handleMessage, func() error {
 		err := RunWithReserves(m.server.stopCleanly, local)
+		if err == nil {
+			err = markStopped(local)
+		}
 		if m.server.isActive {
 			m.server.allocateReserve() // Other programs could take the space before the next start.
 		}

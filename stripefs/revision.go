@@ -10,7 +10,7 @@ import (
 	"lakemoor.example/crashcut/sdk/disk"
 )
 
-// A program that copies a running server file by file can pair a later bootRecord with earlier objects. But it lists the root
+// A program that begins to copy a server before its stop can pair the last bootRecord with earlier objects. But it lists the root
 // before it reads anything below it. So each bootRecord of a server from StartProcess has a new revision, which is first
 // stored as a name in the root. A copy has that name only if it began after all changes that the record covers.
 //
@@ -101,8 +101,12 @@ func (r *bootRecord) renewRevision(local disk.Disk) error {
 	return err
 }
 
-// isInconsistentCopy reports whether the disk of a stopped server has a part that was copied before its bootRecord was stored.
+// isInconsistentCopy reports whether the disk of a stopped server is a copy of one that was not stopped, or has a part that was copied
+// before its bootRecord was stored.
 func isInconsistentCopy(local disk.Disk) (bool, error) {
+	if isCopy, err := isCopyOfRunningServer(local); isCopy || err != nil {
+		return isCopy, err
+	}
 	var record bootRecord
 	if _, err := readJSONAttribute(local, bootAttribute, &record); record.Revision == 0 || err != nil {
 		return false, err
@@ -122,7 +126,7 @@ func checkCopyConsistency(server int, local disk.Disk) error {
 	if isInconsistent, err := isInconsistentCopy(local); !isInconsistent {
 		return err
 	}
-	const format = `the directory of %s is an inconsistent copy, which was made while it changed or omits /` + revisionPrefix +
+	const format = `the directory of %s is an inconsistent copy, which was made before its server had stopped, or omits /` + revisionPrefix +
 		`*; use its own directory, or accept the loss with ` + acceptCommand
 	return &describedErrno{fmt.Sprintf(format, GetServerName(server)), syscall.EUCLEAN}
 }

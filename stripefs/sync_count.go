@@ -13,8 +13,7 @@ type syncCounter struct {
 	countsSyncs bool
 	// guarantees are those of the model, if countsSyncs is true.
 	guarantees Guarantees
-	// hasUncountedSync is whether a request, a flush or the start has synced the disk since the last count. The rename of an entry
-	// counts as a sync, because a file-by-file copy that overlaps it can lack both names.
+	// hasUncountedSync is whether a request, a flush or the start has synced the disk since the last count.
 	hasUncountedSync bool
 	// learnedSyncCounts are those of the other servers, which the next count stores.
 	learnedSyncCounts generationVector

@@ -79,9 +79,8 @@ func TestCopyThatOverlapsChangeIsRefused(t *testing.T) {
 
 		syncNewData()
 		copied = cluster.beginCopy(server)
-		copied.copyPaths("*/*") // This omits the attributes of the top-level directories.
 		copied.copyPaths("*")
-		requireNoError(t, copied.swapDirectories())
+		copied.requireRefusal("a complete copy of the idle server")
 		requireNoError(t, compareContent(t, client, file, data))
 	}
 
@@ -103,11 +102,21 @@ func TestResumedCopyOfRunningServerIsRefused(t *testing.T) {
 	data := bytes.Repeat([]byte{1}, len(oldData))
 	requireNoError(t, errors.Join(client.Write(file, data, 0), client.Sync(file)))
 	copied.copyPaths("*")
-	var violation error
-	if copied.swapDirectories() == nil {
-		if actual, err := client.ReadAll(file, 0, -1); err == nil && !bytes.Equal(actual, data) {
-			violation = errors.New("the synced file has earlier bytes, expected an error")
-		}
+	copied.requireRefusal("a second command that skips the chunk")
+	requireNoError(t, compareContent(t, client, file, data))
+}
+
+func TestCopyOfStoppedServerIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir())
+	client, _ := cluster.connectClient()
+	file := createFile(t, client, "/field", oldData)
+	for _, server := range []int{0, storage3} {
+		requireNoError(t, cluster.stopServer(server))
+		copied := cluster.beginCopy(server)
+		copied.copyPaths("*/*") // This omits the attributes of the top-level directories.
+		copied.copyPaths("*")
+		requireNoError(t, copied.swapDirectories())
+		requireNoError(t, compareContent(t, client, file, oldData))
 	}
-	testutil.ExpectKnownBug(t, "a copy that lists the root after it has read a chunk is accepted", violation)
 }

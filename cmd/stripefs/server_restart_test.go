@@ -221,11 +221,11 @@ func TestJobAboveOpenFileLimitEndsWithThatError(t *testing.T) {
 }
 
 // The rename has to tell each storage server of the killed client's write.
-func TestRenameWaitsForNoStoppedServer(t *testing.T) {
+func TestRenameAfterKilledWriteEndsOnceStorageServerHasRestarted(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, t.TempDir())
 	writer, network := cluster.connectClient()
-	client, _ := cluster.connectClient()
+	client, renamerNetwork := cluster.connectClient()
 	file, errKilled := createFile(t, writer, "/file", nil), errors.New("the client has been killed")
 	network.intercept = func(requests []wire.Request) error {
 		if requests[0].Server >= stripefs.MetadataServerCount {
@@ -237,5 +237,18 @@ func TestRenameWaitsForNoStoppedServer(t *testing.T) {
 		t.Fatalf("the write returned %v, expected %v", err, errKilled)
 	}
 	cluster.killServer(storage3)
+	refusalCount := 0
+	renamerNetwork.intercept = func(requests []wire.Request) error {
+		if len(requests) == 1 && requests[0].Server == storage3 {
+			refusalCount++
+			if refusalCount == 3 {
+				return cluster.startServer(storage3)
+			}
+		}
+		return nil
+	}
 	testutil.RequireValue(client.Rename("/file", "/final"))(t)
+	if refusalCount < 3 {
+		t.Errorf("the rename has returned after %d resends, expected it to wait for the restart", refusalCount)
+	}
 }

@@ -1,6 +1,6 @@
 # A copy of all running servers that overlaps a rename or a deletion is accepted
 
-- **Status:** open for a `rename`, and narrowed for a deletion.
+- **Status:** fixed by the rule of [stripefs-running-copies.md](../stripefs-running-copies.md). The rest describes the state before it.
 - **Found by:** the independent test of stripefs at aadcd304. b8e0d463 has it too.
 - **Symptom:** one `tar --xattrs` or `rsync -aX` copies all 12 directories, and `recover` accepts them.
   - A job renames a synced file while the program is inside its directory. The copy has neither name, and `recover` deletes the file.

@@ -20,9 +20,6 @@ const MaximumMessageSize = 1<<30 + 1<<20
 // The response to each such request is nil, and the request may have been executed. The next Exchange reconnects.
 var ErrConnectionLost = fmt.Errorf("the connection is lost: %w", syscall.ECONNRESET)
 
-// ErrConnectionRefused is the ErrConnectionLost of a request for whose address no process listens. Any other can be that of a running server.
-var ErrConnectionRefused = fmt.Errorf("%w", ErrConnectionLost)
-
 // Handler is a server: it maps a request to its response. An error stops the server. It may retain request.
 type Handler func(request []byte) (response []byte, err error)
 

@@ -69,7 +69,7 @@ var (
 )
 
 // FaultErrors are the errors that a program receives. Any other one ends it. The last one that matches applies.
-var FaultErrors = []error{wire.ErrConnectionLost, ErrRankEnded, ErrKilled, wire.ErrConnectionRefused}
+var FaultErrors = []error{wire.ErrConnectionLost, ErrRankEnded, ErrKilled}
 
 // FaultResponse replaces the values of a response. ErrorIndex indexes FaultErrors.
 type FaultResponse struct {
