@@ -12,7 +12,8 @@ ENGINE_PACKAGES = test/mutants test/schedules test/designs test/enginefaults str
 OTHER_PACKAGES = cmd/crashcut examples/programs internal/input/tracer cmd/stripefs \
 	$(filter-out test/fault $(ENGINE_PACKAGES),$(patsubst $(shell $(GO) list -m)/%,%,$(shell $(GO) list -e ./...)))
 
-.PHONY: build test test-all test-faults test-engines test-others test-cases test-missed-bugs test-fault-builds test-upgrade test-staged test-delays build-race race lint demo dist clean
+.PHONY: build test test-all test-faults test-engines test-others test-cases test-missed-bugs test-fault-builds \
+	test-upgrade test-rolling-upgrade test-upgrade-faults test-staged test-delays build-race race lint demo dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
@@ -31,7 +32,7 @@ test-engines:
 	$(TEST) $(addprefix ./,$(ENGINE_PACKAGES))
 
 test-others:
-	$(TEST) $(addprefix ./,$(OTHER_PACKAGES))
+	$(TEST) $(addprefix ./,$(filter-out $(OMITTED_PACKAGES),$(OTHER_PACKAGES)))
 
 test-cases:
 	$(TEST) ./test/cases -cases -parallel 24 $(CASE_FLAGS)
@@ -45,9 +46,13 @@ test-fault-builds:
 
 FAULTS = $(GO) run ./bench/faults local --cores 6 --developers 4
 
-# The workloads s1-000 and s1-025 have restarts.
-test-upgrade:
+test-upgrade: test-rolling-upgrade test-upgrade-faults
+
+test-rolling-upgrade:
 	$(TEST) ./cmd/crashcut -rolling-upgrade -run '^TestRollingUpgradeFromTheLatestRelease$$'
+
+# The workloads s1-000 and s1-025 have restarts.
+test-upgrade-faults:
 	$(FAULTS) --upgrade --count 40 --workloads 's1-0(00|01|25|26)|sector512|^explicit.*zarr_overwrite'
 
 test-staged:

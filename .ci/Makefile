@@ -1,12 +1,13 @@
 # The schedule of .ci/run, and its targets that need more than Go. SCIENCE is the prefix of the programs from conda-forge.
 DEBIAN_PACKAGES = strace sqlite3 git sed e2fsprogs xfsprogs btrfs-progs chromium iproute2 nftables patch
 
-STAGES = demo test test-faults test-staged test-upgrade test-delays test-exclusive-cases test-parallel-cases test-examples \
-	test-engines test-others test-mpi race lint type-check
+STAGES = demo test test-faults test-staged test-upgrade-faults test-rolling-upgrade test-delays test-exclusive-cases test-parallel-cases \
+	test-examples test-engines test-others test-tracer race lint type-check
+SELECTED_STAGES = $(addprefix stage-,$(STAGES))
 
-.PHONY: stages compile install-debian install-science type-check test-mpi test-exclusive-cases test-parallel-cases test-examples
+.PHONY: stages compile install-debian install-science type-check test-tracer test-exclusive-cases test-parallel-cases test-examples
 
-stages: $(addprefix stage-,$(STAGES))
+stages: $(SELECTED_STAGES)
 
 # The stage of a target starts when those of its prerequisites here have ended, with any result.
 stage-%:
@@ -14,29 +15,35 @@ stage-%:
 
 # A schedule is a niceness and a range of 32 cores. All stages share the machine, so that none leaves cores idle, but a stage
 # with clusters or limits on latency has the highest priority on cores of its own. See journal/test-time.md.
-SCHEDULE = 7 0 31
+SCHEDULE = 8 0 31
 stage-compile stage-demo stage-install-debian stage-install-science: private SCHEDULE = 0 0 31
 stage-test-faults: private SCHEDULE = 0 0 7
-stage-test-staged: private SCHEDULE = 0 8 14
-stage-test-upgrade: private SCHEDULE = 0 15 20
+stage-test-staged: private SCHEDULE = 0 8 13
+stage-test-upgrade-faults: private SCHEDULE = 0 14 20
 stage-test-delays stage-test-exclusive-cases: private SCHEDULE = 0 21 25
-stage-test: private SCHEDULE = 0 26 31
-stage-test-engines stage-lint stage-build-race: private SCHEDULE = 11 0 31
+stage-test stage-test-rolling-upgrade: private SCHEDULE = 0 26 31
+# The tracer's reruns have timeouts, and the ranks of MPI programs spin while another one waits for a core.
+stage-test-tracer stage-test-examples: private SCHEDULE = 3 0 31
+stage-test-parallel-cases: private SCHEDULE = 6 0 31
+stage-test-engines stage-lint stage-build-race: private SCHEDULE = 10 0 31
 
 # Concurrent go commands would each compile the same packages. demo compiles them as the cases do, and compile as all other tests.
-stage-test stage-test-faults stage-test-staged stage-test-delays stage-test-engines stage-test-others stage-test-mpi stage-lint: stage-compile
-stage-test-upgrade stage-test-examples stage-test-parallel-cases stage-test-exclusive-cases: stage-compile stage-demo
-stage-test-others stage-test-mpi stage-race stage-test-parallel-cases stage-test-exclusive-cases: stage-install-debian
-stage-test-examples stage-test-mpi stage-test-parallel-cases stage-test-exclusive-cases: stage-install-science
+stage-test stage-test-faults stage-test-staged stage-test-delays stage-test-engines stage-test-others stage-test-tracer stage-lint: stage-compile
+stage-test-upgrade-faults stage-test-rolling-upgrade stage-test-examples stage-test-parallel-cases stage-test-exclusive-cases: stage-compile stage-demo
+stage-test-others stage-test-tracer stage-race stage-test-parallel-cases stage-test-exclusive-cases: stage-install-debian
+stage-test-examples stage-test-tracer stage-test-parallel-cases stage-test-exclusive-cases: stage-install-science
 stage-race: stage-build-race
 # These wait for cores, so only if the other stage is selected.
-stage-test-exclusive-cases: $(filter stage-test-delays,$(addprefix stage-,$(STAGES)))
-stage-race: $(filter stage-test-upgrade,$(addprefix stage-,$(STAGES)))
+stage-test-exclusive-cases: $(filter stage-test-delays,$(SELECTED_STAGES))
+stage-test-rolling-upgrade: $(filter stage-test,$(SELECTED_STAGES))
+stage-race: $(filter stage-test-tracer,$(SELECTED_STAGES))
 
 # With a thread per core in each of many processes, idle threads and garbage collectors spin. -cpu applies only to the test's own process.
-test-engines test-others test-mpi test-parallel-cases race: export GOMAXPROCS = 4
+test-engines test-others test-tracer test-parallel-cases race: export GOMAXPROCS = 4
 test-engines: TEST_FLAGS = -p 4 -cpu 8 -parallel 12
 test-others: TEST_FLAGS = -p 4 -parallel 8
+test-others: OMITTED_PACKAGES = internal/input/tracer
+test-tracer: TEST_FLAGS = -parallel 8
 race: TEST_FLAGS = -p 6
 lint: export GOMAXPROCS = 8
 
@@ -54,9 +61,9 @@ install-science:
 type-check:
 	cd internal/result/web/assets && npx --yes --package typescript@7.1.2 tsc --project jsconfig.json
 
-# make test-all skips these tests, because it does not find their programs.
-test-mpi:
-	PATH=$$PATH:$(SCIENCE)/bin $(TEST) -run MPI ./internal/input/tracer
+# Without SCIENCE, the tests that need MPI are skipped.
+test-tracer:
+	PATH=$$PATH:$(SCIENCE)/bin $(TEST) ./internal/input/tracer
 
 test-exclusive-cases test-parallel-cases: test-%-cases:
 	PATH=$$PATH:$(SCIENCE)/bin $(MAKE) test-cases CASE_FLAGS='-only $*'
