@@ -17,6 +17,11 @@ type Plan struct {
 	Races *RacePlan
 	// IsScheduleReported means that the job has, or gets from another plan, the result of Schedules.
 	IsScheduleReported bool
+	// StartedCount is 0, or the length of the last trace that the job has received. StartedRetainedCount of its executions are in
+	// Schedules.Knowledge.
+	StartedCount, StartedRetainedCount int
+	// HasTriedEarlyStart means that a trace has been recorded during the search.
+	HasTriedEarlyStart bool
 }
 
 // PlanFacts is the input that the steps of a Plan share.

@@ -18,12 +18,12 @@ func repeatsTurns(race recorder.Race) bool {
 	return race.HasProductionServers && race.RankOrder != 0 && race.Preemption == 0
 }
 
-// listSkeletons returns those of the further executions of layer, if a race may refine them.
-func listSkeletons(layer recorder.StorageLayer) (skeletons []tracefile.Skeleton) {
-	if !slices.ContainsFunc(layer.Races.Races, repeatsTurns) {
+// listSkeletons returns those of the further ones of executions, if a race may refine them.
+func listSkeletons(executions []*trace.Trace, queue recorder.RaceQueue) (skeletons []tracefile.Skeleton) {
+	if !slices.ContainsFunc(queue.Races, repeatsTurns) {
 		return nil
 	}
-	for _, recorded := range layer.Executions[1:] {
+	for _, recorded := range executions[1:] {
 		order, err := trace.BuildOrder(recorded)
 		if err != nil { // The job reports it.
 			continue

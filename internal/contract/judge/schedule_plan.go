@@ -50,6 +50,9 @@ type SchedulePlan struct {
 	// HasStorageFailure is whether the file system's layer of the first execution fails, once HasJudgedStorage.
 	HasJudgedStorage, HasStorageFailure bool
 
+	// HasApproximateClass means that a class stands for others, so that its failures can restart the search.
+	HasApproximateClass bool
+
 	LacksGraph, IsSearchAborted            bool
 	TaskCount, ClassCount, RefutationCount int
 	Work                                   explore.Work
@@ -152,6 +155,7 @@ func (p *SchedulePlan) addOutcome(item Item) {
 				return
 			}
 			p.ClassCount++
+			p.HasApproximateClass = p.HasApproximateClass || outcome.Class.IsRelaxed || outcome.Class.HasIncompleteExchange
 		}
 		p.addEvaluation(item, outcome)
 	}

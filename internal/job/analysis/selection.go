@@ -22,9 +22,6 @@ import (
 // searches the other schedules, judges the races, and then records and starts the executions that the job lacks.
 const selectionKind job.Kind[selectionArguments] = "selection"
 
-// The report.Recording.Revision of a trace with the result of the search, and of one that also has that of the races.
-const searchRevision, raceRevision = 2, 3
-
 type selectionArguments struct {
 	// Trace has the script and the servers. Zero stands for the trace of the job.
 	Trace digest.Hash
@@ -96,24 +93,22 @@ func executeSelectionUnit(
 	result.Summary.DeferredError = reply.FirstError // Its recording on server processes normally reports it.
 	result.Summary.Merge(finding.DecodeContractSummary(first))
 	if reply.StartIndex > 0 {
-		err = startSelectedExecutions(ctx, spec, environment, request.OutputPath, reply, &result)
+		err = startSelectedExecutions(ctx, spec, environment, request.OutputPath, reply.StartIndex, &result)
 	}
 	return result, err
 }
 
 // startSelectedExecutions stores the trace at tracePath, and adds the units of its new executions to result.
 func startSelectedExecutions(
-	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string, reply protocol.PlanReply, result *job.Result,
+	ctx context.Context, spec job.Spec, environment job.Environment, tracePath string, startIndex int, result *job.Result,
 ) error {
-	result.Summary.Recording = &report.Recording{Revision: searchRevision}
-	if reply.HasRaces {
-		result.Summary.Recording.Revision = raceRevision
-	}
+	result.Summary.Recording = &report.Recording{}
 	stored, err := recording.StoreTrace(ctx, spec, environment, tracePath, result)
-	if reply.StartIndex >= stored.ExecutionCount {
+	if startIndex >= stored.ExecutionCount {
 		return err
 	}
-	units := listExecutionUnits(stored.Hash, stored.ExecutionCount)[reply.StartIndex:]
+	result.Summary.Recording.Revision = stored.ExecutionCount // Each trace of a job extends those with fewer executions.
+	units := listExecutionUnits(stored.Hash, stored.ExecutionCount)[startIndex:]
 	if result.Join == nil {
 		result.Children = units
 	} else {

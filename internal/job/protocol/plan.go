@@ -29,10 +29,8 @@ type PlanReply struct {
 	step.Reply
 	// Coverage is that of the first execution which the job lacks.
 	Coverage []trace.ScheduleCoverage
-	// StartIndex is that of the first new execution at OutputPath, or 0 if there is none. HasRaces is whether that trace has the
-	// result of the races.
+	// StartIndex is that of the first new execution at OutputPath, or 0 if there is none.
 	StartIndex int
-	HasRaces   bool
 	// FirstError is the error of the first execution.
 	FirstError string
 }
