@@ -8,8 +8,8 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/checker/observer"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/model/image"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // Every stat returns times, and nearly every checker ignores them. No system call shows whether it does, so
@@ -172,8 +172,8 @@ func (r *Runner) observeUncrashedStates() []*image.Observations {
 }
 
 func newTimeError(timedPaths []string) error {
-	return &protocol.TargetError{Message: fmt.Sprintf(
+	return step.NewDisagreement(
 		"the checker's verdict changes with the modification times or inode numbers of files such as IMAGE%s, which a crash image does not define; "+
 			"select files by their names or contents, and keep the checker deterministic",
-		strings.Join(timedPaths[:min(len(timedPaths), maxNamedFileCount)], ", IMAGE"))}
+		strings.Join(timedPaths[:min(len(timedPaths), maxNamedFileCount)], ", IMAGE"))
 }

@@ -2,7 +2,6 @@ package explicit
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"lakemoor.example/crashcut/internal/job/protocol"
@@ -10,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -137,9 +137,9 @@ func (e *Evaluator) confirmFinding(ctx context.Context, expected *task.Failure, 
 	}
 	failure := findMatchingFailure(verdict.Failures, expected)
 	if failure == nil {
-		return report.Finding{}, &protocol.TargetError{Message: fmt.Sprintf(
+		return report.Finding{}, step.NewDisagreement(
 			"recovery or its check is not deterministic: a crash failed with %q on the file %q, and its replay in real directories gave the failures %v",
-			expected.Damage, expected.File, verdict.Failures)}
+			expected.Damage, expected.File, verdict.Failures)
 	}
 	found := finding.Build(e.graph, *failure, witness, []finding.Cause{cause})
 	finding.ApplyReplayedFailure(&found, *failure)

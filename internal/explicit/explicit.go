@@ -133,7 +133,7 @@ func (t *tally) executeUnit(ctx context.Context, unit job.Unit, environment job.
 	}
 	t.summary.Statistics = report.Statistics{ReplayCount: t.replayCount, CPUSeconds: t.Close()}
 	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
-		return job.Result{Summary: t.summary, Error: targetError.Message}, nil
+		return job.NewErrorResult(t.summary, targetError), nil
 	}
 	if err != nil {
 		return job.Result{}, err

@@ -6,23 +6,22 @@ import (
 	"go/token"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
-	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
-// listMessages returns the joined string literals of each call of New, Errorf or Sprintf in the Go file at path.
-func listMessages(t *testing.T, path string) (messages []string) {
-	isConstructor := map[string]bool{"New": true, "Errorf": true, "Sprintf": true}
+// listMessages returns the joined string literals of each call of one of constructors in the Go file at path.
+func listMessages(t *testing.T, path string, constructors ...string) (messages []string) {
 	for node := range ast.Preorder(testutil.RequireValue(parser.ParseFile(token.NewFileSet(), path, nil, 0))(t)) {
 		call, isCall := node.(*ast.CallExpr)
 		if !isCall {
 			continue
 		}
-		if selector, isSelector := call.Fun.(*ast.SelectorExpr); !isSelector || !isConstructor[selector.Sel.Name] {
+		if selector, isSelector := call.Fun.(*ast.SelectorExpr); !isSelector || !slices.Contains(constructors, selector.Sel.Name) {
 			continue
 		}
 		var message strings.Builder
@@ -36,8 +35,8 @@ func listMessages(t *testing.T, path string) (messages []string) {
 	return messages
 }
 
-// The text of these errors is part of the target protocol. One that is not recognized would be retried into a pass.
-func TestEachMessageOfADisagreementIsRecognized(t *testing.T) {
+// A disagreement without its code would be retried into a pass.
+func TestEachMessageOfADisagreementHasItsCode(t *testing.T) {
 	const minimumMessageCount = 8
 	topic, messageCount := regexp.MustCompile(`(?i)determinis|audit.*fail`), 0
 	for _, directory := range []string{
@@ -47,16 +46,15 @@ func TestEachMessageOfADisagreementIsRecognized(t *testing.T) {
 			if strings.HasSuffix(path, "_test.go") {
 				continue
 			}
-			for _, message := range listMessages(t, path) {
-				if job.IsDisagreement(message) {
-					messageCount++
-				} else if topic.MatchString(message) {
-					t.Errorf("%s: IsDisagreement(%q) is false", path, message)
+			messageCount += len(listMessages(t, path, "NewDisagreement"))
+			for _, message := range listMessages(t, path, "New", "Errorf", "Sprintf") {
+				if topic.MatchString(message) {
+					t.Errorf("%s: the error %q does not come from step.NewDisagreement", path, message)
 				}
 			}
 		}
 	}
 	if messageCount < minimumMessageCount {
-		t.Errorf("%d messages are recognized, expected at least %d", messageCount, minimumMessageCount)
+		t.Errorf("%d messages have the code, expected at least %d", messageCount, minimumMessageCount)
 	}
 }

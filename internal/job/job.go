@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -145,22 +144,33 @@ type Result struct {
 	Advice map[string]report.Advice `json:"advice,omitempty"`
 	// Error, if not empty, ends the job with the status error after Summary is added.
 	Error string `json:"error,omitempty"`
+	// ErrorCode classifies Error, or else Summary.DeferredError. It is zero up to engine version 9.
+	ErrorCode step.FailureCode `json:"error_code,omitempty"`
 	// KeepsOtherUnits postpones that end until the units that do not depend on this one have their results, so that the
 	// final report does not depend on their order. It is false up to engine version 6.
 	KeepsOtherUnits bool `json:"keeps_other_units,omitempty"`
 }
 
-// disagreementPattern matches the errors of audits and of detected nondeterminism. Targets send them only as text.
-var disagreementPattern = regexp.MustCompile(`audit failed: |is (non|not )deterministic|keep the checker deterministic`)
+// SetError sets r.Error and r.ErrorCode.
+func (r *Result) SetError(err error) {
+	r.Error = err.Error()
+	r.ErrorCode = step.GetFailureCode(err)
+}
 
-// IsDisagreement reports whether message is the error of a failed audit or of detected nondeterminism.
-func IsDisagreement(message string) bool { return disagreementPattern.MatchString(message) }
+// NewErrorResult returns the result that ends a job with err, after adding summary.
+func NewErrorResult(summary report.Summary, err error) Result {
+	result := Result{Summary: summary}
+	result.SetError(err)
+	return result
+}
+
+// IsDisagreement reports whether the result has the error of a failed audit or of detected nondeterminism.
+func (r Result) IsDisagreement() bool { return r.ErrorCode == step.Disagreement }
 
 // HasRetryableError reports whether the result has an error that an attempt without one refutes. That excludes a
 // disagreement between two runs, which a nondeterministic target need not repeat.
 func (r Result) HasRetryableError() bool {
-	message := r.Error + r.Summary.DeferredError
-	return message != "" && !IsDisagreement(message)
+	return r.Error+r.Summary.DeferredError != "" && !r.IsDisagreement()
 }
 
 // GetArtifactName returns the name under which a job stores an artifact of one execution.

@@ -4,36 +4,37 @@ import (
 	"cmp"
 
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // NestedJob is the sum of the results of a subtree that is a job of its own, such as the test of a fix.
 type NestedJob struct {
 	// Summary lacks the statistics, which count for the outer job.
 	Summary report.Summary `json:"summary"`
-	// Error is the least Result.Error with IsDisagreement, or else the least of all.
-	Error string `json:"error,omitempty"`
+	// Error is the least Result.Error of those with the highest ErrorCode, so that a disagreement takes precedence.
+	Error     string           `json:"error,omitempty"`
+	ErrorCode step.FailureCode `json:"error_code,omitempty"`
 }
 
 func (n NestedJob) addResult(result Result) *NestedJob {
 	n.Summary.Merge(result.Summary)
-	if isDisagreement := IsDisagreement(result.Error); isDisagreement == IsDisagreement(n.Error) {
-		n.Error = cmp.Or(min(n.Error, result.Error), n.Error, result.Error)
-	} else if isDisagreement {
+	if result.Error != "" && (n.Error == "" || result.ErrorCode > n.ErrorCode || result.ErrorCode == n.ErrorCode && result.Error < n.Error) {
 		n.Error = result.Error
+		n.ErrorCode = result.ErrorCode
 	}
 	return &n
 }
 
-// GetFinalError returns the error of a job that has all its results, or "" if it is complete.
-func (n NestedJob) GetFinalError() string {
+// GetFailure returns the error of a job that has all its results. Its message is empty if the job is complete.
+func (n NestedJob) GetFailure() step.Failure {
 	if n.Error != "" {
-		return n.Error
+		return step.Failure{Message: n.Error, Code: n.ErrorCode}
 	}
 	if err := cmp.Or(n.Summary.ValidateRecording(), n.Summary.States.Validate()); err != nil {
-		return err.Error()
+		return *step.NewFailure(err)
 	}
 	if len(n.Summary.Findings) == 0 {
-		return n.Summary.DeferredError
+		return step.Failure{Message: n.Summary.DeferredError}
 	}
-	return ""
+	return step.Failure{}
 }

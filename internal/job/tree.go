@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // RootPath is the path of a job's first unit. The path of any other unit extends that of its parent.
@@ -172,7 +173,8 @@ type Transition struct {
 	AddedPaths []string
 	Status     report.Status
 	// Error is the cause of the status report.Error.
-	Error string
+	Error     string
+	ErrorCode step.FailureCode
 }
 
 // ApplyResult is CompleteUnit that also adds result to summary, or to the nested job that path is in.
@@ -187,7 +189,7 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 		summary.Merge(result.Summary)
 		summary.ReplaceAdvice(result.Advice)
 		if result.Error != "" && !result.KeepsOtherUnits {
-			return Transition{Status: report.Error, Error: result.Error}
+			return Transition{Status: report.Error, Error: result.Error, ErrorCode: result.ErrorCode}
 		} else if result.Error != "" {
 			// The fix unit may have started before the error of a unit that only counts, so only another error prevents it.
 			t.HasFixUnit = t.HasFixUnit || !t.Pending[path].OnlyCounts
@@ -205,8 +207,8 @@ func (t *Tree) ApplyResult(summary *report.Summary, path string, result Result) 
 	if len(t.Pending) > 0 {
 		return Transition{AddedPaths: addedPaths, Status: report.Running}
 	}
-	if message := (NestedJob{Summary: *summary, Error: t.PostponedError}).GetFinalError(); message != "" {
-		return Transition{Status: report.Error, Error: message}
+	if failure := (NestedJob{Summary: *summary, Error: t.PostponedError}).GetFailure(); failure.Message != "" {
+		return Transition{Status: report.Error, Error: failure.Message, ErrorCode: failure.Code}
 	}
 	return Transition{Status: report.Complete}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/recorder/faults"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -108,7 +109,7 @@ func (r *recorder) runJobWithFault(ctx context.Context, job Job) error {
 	case err != nil && r.fault.hasHappened:
 		return fmt.Errorf("if %s: %w", r.trace.Execution.Description, err)
 	case err == nil && r.fault.Kind != "" && r.fault.Kind != faults.ServerLoss && !r.fault.hasHappened:
-		return errors.New("the job is not deterministic: an execution has not reached the position of its fault")
+		return step.NewDisagreement("the job is not deterministic: an execution has not reached the position of its fault")
 	}
 	return err
 }

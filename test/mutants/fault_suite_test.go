@@ -37,14 +37,14 @@ func evaluateFaults(t *testing.T, targetPath string, index int) report.Summary {
 	type suiteRange struct{ Version, Start, End, LeafLength int }
 	type faultArguments struct{ Workloads suiteRange }
 	runner := execution.Runner{Executor: analysis.ExecuteUnit, Blobs: blobs, ScratchRoot: t.TempDir()}
-	summary, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+	summary, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 		if len(unit.Payload) == 0 {
 			unit = job.Kind[faultArguments]("faults").NewUnit(faultArguments{suiteRange{suite.Version, index, index + 1, 1}})
 		}
 		return runner.Execute(t.Context(), spec, unit)
 	})
-	if err != nil || message != "" {
-		t.Fatal(err, message)
+	if err != nil || failure.Message != "" {
+		t.Fatal(err, failure.Message)
 	}
 	return summary
 }

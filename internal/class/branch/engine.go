@@ -4,11 +4,11 @@
 package branch
 
 import (
-	"errors"
 	"math/bits"
 	"math/rand/v2"
 
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // pruningStepBudget bounds the search that rules out one alternative. An alternative that is not
@@ -20,7 +20,7 @@ const pruningStepBudget = 2000
 const unprunedDepth = 8
 
 // ErrNondeterministic reports that a re-executed function did not repeat its calls.
-var ErrNondeterministic = errors.New("a re-executed task made different calls from the same results: " +
+var ErrNondeterministic = step.NewDisagreement("a re-executed task made different calls from the same results: " +
 	"the target is nondeterministic or keeps state in memory between runs")
 
 // decision is one read of a variable with several values.

@@ -42,7 +42,7 @@ func executeMembers(members []job.Unit, execute func(job.Unit) (job.Result, erro
 		if err != nil {
 			return job.Result{}, err
 		}
-		if job.IsDisagreement(result.Error) { // It ends the job, and need not recur.
+		if result.IsDisagreement() { // It ends the job, and need not recur.
 			return result, nil
 		}
 		if result.Error != "" || result.FinalJoin != nil || result.Group != 0 || result.Advice != nil {

@@ -62,11 +62,11 @@ func TestBatchesChangeNoReport(t *testing.T) {
 	for seed := range uint64(100) {
 		var expected string
 		for _, batchWork := range []time.Duration{0, 5, 100} {
-			summary, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+			summary, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 				commitCounts[batchWork]++
 				return ExecuteUnit(unit, batchWork, func(member job.Unit) (job.Result, error) { return computeRandomResult(seed, member), nil })
 			})
-			actual := fmt.Sprint(summary, message, err)
+			actual := fmt.Sprint(summary, failure.Message, err)
 			if batchWork == 0 {
 				expected = actual
 			} else if actual != expected {

@@ -9,7 +9,6 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
-	"lakemoor.example/crashcut/internal/job"
 )
 
 // A committed result is never retracted, so a doubtful one is withheld until another worker has computed the same. The leader
@@ -212,7 +211,7 @@ func (s *Scheduler) decideVote(u *unit, w *worker, request *api.CompleteRequest)
 	switch {
 	case !request.CanBeWithheld:
 		return true
-	case job.IsDisagreement(request.Result.Error) && !isDoubted: // A nondeterministic target need not repeat it.
+	case request.Result.IsDisagreement() && !isDoubted: // A nondeterministic target need not repeat it.
 		return true
 	case len(resultHashes) == 1 && (request.Result.Error != "" || !s.needsConfirmation(u, w)): // An error is the second one of its unit.
 		return true

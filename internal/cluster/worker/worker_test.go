@@ -23,6 +23,7 @@ import (
 	"lakemoor.example/crashcut/internal/cluster/node"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/sandbox"
+	"lakemoor.example/crashcut/internal/result/report"
 	"lakemoor.example/crashcut/test/testutil"
 )
 
@@ -131,7 +132,7 @@ func executeScript(ctx context.Context, spec job.Spec, unit job.Unit, environmen
 		}
 	}
 	if string(unit.Payload) == "nondeterminism" {
-		return job.Result{Error: branch.ErrNondeterministic.Error()}, nil
+		return job.NewErrorResult(report.Summary{}, branch.ErrNondeterministic), nil
 	}
 	if string(unit.Payload) == "error" {
 		return job.Result{Error: "invalid input"}, nil

@@ -6,10 +6,11 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/class/guard"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // ErrAudit means that the evaluation of pairs contradicts that of the first crashes.
-var ErrAudit = errors.New("audit failed: a first crash passes")
+var ErrAudit = step.NewDisagreement("audit failed: a first crash passes")
 
 // minimumAuditWork is the work that auditRejectedCrashes may take beyond that of the pairs.
 const minimumAuditWork = explore.DefaultWorkBudget

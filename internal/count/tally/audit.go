@@ -1,12 +1,13 @@
 package tally
 
 import (
-	"errors"
 	"math/big"
 	"slices"
+
+	"lakemoor.example/crashcut/internal/step"
 )
 
-var errNegativeCount = errors.New("audit failed: a verdict has a negative number of states; " +
+var errNegativeCount = step.NewDisagreement("audit failed: a verdict has a negative number of states; " +
 	"the class engine has a defect, which --engine explicit avoids")
 
 // auditParts returns errNegativeCount unless the remainders of each part descend, and leave a state for each of its witnesses.

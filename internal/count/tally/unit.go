@@ -12,6 +12,7 @@ import (
 	"lakemoor.example/crashcut/internal/count/statespace"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/result/report"
 )
 
 const unitKind job.Kind[payload] = "tally"
@@ -54,6 +55,8 @@ func (b environmentBlobs) putBlob(data []byte) (digest.Hash, error) {
 
 // inputError is an error that no retry removes.
 type inputError struct{ error }
+
+func (e inputError) Unwrap() error { return e.error }
 
 // unitRun is the execution of one unit.
 type unitRun struct {
@@ -109,7 +112,7 @@ func (u *unitRun) addClassesUnit(p payload) {
 // finishRun returns the result of a unit whose work ended with err.
 func (u *unitRun) finishRun(err error) (job.Result, error) {
 	if _, isFinal := errors.AsType[inputError](err); isFinal {
-		return job.Result{Error: err.Error()}, nil
+		return job.NewErrorResult(report.Summary{}, err), nil
 	} else if err != nil {
 		return job.Result{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/persistence"
 	"lakemoor.example/crashcut/internal/result/finding"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -163,8 +164,8 @@ func (a *explanationAudit) auditProjection() error {
 		return nil
 	}
 	if pair := a.explanation.FindWrongProjection(a.selector); pair != nil {
-		return &protocol.TargetError{Message: fmt.Sprintf(
-			"audit failed: the state of %s would be counted with the wrong verdict; %s", a.describeCrash(pair), engineDefectAdvice)}
+		return step.NewDisagreement(
+			"audit failed: the state of %s would be counted with the wrong verdict; %s", a.describeCrash(pair), engineDefectAdvice)
 	}
 	return nil
 }
@@ -311,10 +312,10 @@ func (u *classUnit) describeDisagreement(set persistence.Set, predicted string, 
 	} else if len(verdict.Limits) > 0 {
 		replayed = fmt.Sprintf("exceeds the limit %q", verdict.Limits[0].Reason)
 	}
-	return &protocol.TargetError{Message: fmt.Sprintf(
+	return step.NewDisagreement(
 		"audit failed: %s %s in its class, but %s as a whole image; "+
 			"the target is nondeterministic or keeps state in memory between runs, or %s",
-		u.describeCrash(set), predicted, replayed, engineDefectAdvice)}
+		u.describeCrash(set), predicted, replayed, engineDefectAdvice)
 }
 
 // engineDefectAdvice ends the message of every failed audit.
@@ -327,8 +328,8 @@ func (u *classUnit) describeCrash(pair persistence.Set) string {
 
 // convertDisagreement ends the job if err is a failed audit or detected nondeterminism, and otherwise returns its arguments.
 func convertDisagreement(result job.Result, err error) (job.Result, error) {
-	if isTargetError(err) && job.IsDisagreement(err.Error()) {
-		return job.Result{Summary: result.Summary, Error: err.Error()}, nil
+	if step.GetFailureCode(err) == step.Disagreement {
+		return job.NewErrorResult(result.Summary, err), nil
 	}
 	return result, err
 }

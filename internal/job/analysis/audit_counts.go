@@ -1,14 +1,13 @@
 package analysis
 
 import (
-	"fmt"
 	"math/big"
 
 	"lakemoor.example/crashcut/internal/class/audit"
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // auditCounts compares the counts of a tally that has finished in its first unit with an enumeration, if there are few states.
@@ -33,7 +32,7 @@ func (u *classUnit) auditCounts(explanation *explain.Explanation, counted job.Re
 	if states.Total.ToInt().Int64() == totalCount && !exceeds(states.Failed, failedCount) && !exceeds(states.Passed, passedCount) {
 		return nil
 	}
-	return &protocol.TargetError{Message: fmt.Sprintf(
+	return step.NewDisagreement(
 		"audit failed: the tally has %v states, %v passed and %v failed, but an enumeration has %d, %d and %d; %s",
-		states.Total, states.Passed, states.Failed, totalCount, passedCount, failedCount, engineDefectAdvice)}
+		states.Total, states.Passed, states.Failed, totalCount, passedCount, failedCount, engineDefectAdvice)
 }

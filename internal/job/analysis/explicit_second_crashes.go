@@ -57,7 +57,7 @@ func searchSecondCrashes(
 	ctx context.Context, spec job.Spec, graph *persistence.Graph, environment job.Environment,
 ) (searched explicit.SecondCrashes, summary report.Summary, err error) {
 	spec.Options.SkipCounting, spec.Options.RunBudget = true, max(spec.Options.RunBudget, explore.DefaultRunBudget)
-	classes, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+	classes, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 		if len(unit.Payload) > 0 {
 			return dispatchUnit(ctx, spec, unit, environment)
 		}
@@ -82,8 +82,8 @@ func searchSecondCrashes(
 		summary.Findings = append(summary.Findings, found)
 		searched.Witnesses = append(searched.Witnesses, explicit.RestartWitness{FindingID: found.ID, Crash: crash})
 	}
-	if message != "" {
-		searched.Limit = &task.LimitError{Reason: incompleteRestartsReason + message}
+	if failure.Message != "" {
+		searched.Limit = &task.LimitError{Reason: incompleteRestartsReason + failure.Message}
 	} else if limits := classes.Unexplorable; len(limits) > 0 {
 		searched.Limit = &task.LimitError{Reason: incompleteRestartsReason + limits[0].Reason, Source: limits[0].Source}
 	}

@@ -10,11 +10,11 @@ import (
 	"lakemoor.example/crashcut/internal/class/explain"
 	"lakemoor.example/crashcut/internal/input/sourcetext"
 	"lakemoor.example/crashcut/internal/job"
-	"lakemoor.example/crashcut/internal/job/protocol"
 	"lakemoor.example/crashcut/internal/job/recording"
 	"lakemoor.example/crashcut/internal/job/repair"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -73,7 +73,7 @@ func (u *fixUnit) recordTrial(request repair.Request) (job.Result, recording.Sto
 func (u *fixUnit) startTrial(request repair.Request, _ job.Unit) (job.Result, error) {
 	result, stored, err := u.recordTrial(request)
 	if isTargetError(err) {
-		result.Error = err.Error()
+		result.SetError(err)
 		// A target without an in-process recorder rejects the unchanged script too.
 		if _, _, err = u.recordTrial(repair.Request{HasOneExecution: true}); isTargetError(err) {
 			result.Summary.AddCoverage(report.CoverageEntry{Kind: untestedFixes})
@@ -137,13 +137,13 @@ func (u *fixUnit) evaluateTrial(join job.Unit) (*repair.Trial, error) {
 	if err != nil || summary.Coverage.HasKind(untestedFixes) {
 		return nil, err
 	}
-	message := join.Nested.GetFinalError()
-	if job.IsDisagreement(message) { // It discredits the engine or the target, and so the verdicts of the unchanged script.
-		return nil, &protocol.TargetError{Message: "test of a fix: " + message}
+	failure := join.Nested.GetFailure()
+	if failure.Code == step.Disagreement { // It discredits the engine or the target, and so the verdicts of the unchanged script.
+		return nil, step.NewDisagreement("test of a fix: %s", failure.Message)
 	}
 	trial := &repair.Trial{
 		Request:    request,
-		IsRejected: message != "",
+		IsRejected: failure.Message != "",
 		IsPartial: slices.ContainsFunc(summary.Unexplorable, report.Unexplorable.MayHideFindings) ||
 			summary.Coverage.HasKind(report.UnsearchedSchedules),
 	}

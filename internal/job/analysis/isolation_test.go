@@ -65,9 +65,9 @@ func TestHiddenStateOfATargetReachesNoOtherJob(t *testing.T) {
 	runner, newSpec := newPooledRunner(t, ExecuteUnit)
 	for index, path := range []string{"/correct", "/broken", "/other"} {
 		spec := newSpec(path)
-		summary, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) { return runner.Execute(t.Context(), spec, unit) })
-		if err != nil || message != "" || len(summary.Findings) != index%2 {
-			t.Errorf("%s has the findings %v and the errors %q and %v, expected %d findings", path, summary.Findings, message, err, index%2)
+		summary, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) { return runner.Execute(t.Context(), spec, unit) })
+		if err != nil || failure.Message != "" || len(summary.Findings) != index%2 {
+			t.Errorf("%s has the findings %v and the errors %q and %v, expected %d findings", path, summary.Findings, failure.Message, err, index%2)
 		}
 	}
 }
@@ -76,13 +76,13 @@ func TestCostlyExplorationIsExplainedInAnotherUnit(t *testing.T) {
 	runner, newSpec := newPooledRunner(t, ExecuteUnit)
 	for path, expected := range map[string]bool{"/correct": true, "/costly": false} {
 		spec, exploresAndCounts := newSpec(path), false
-		_, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+		_, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 			result, err := runner.Execute(t.Context(), spec, unit)
 			exploresAndCounts = exploresAndCounts || result.Summary.Statistics.RunCount > 0 && result.Join == nil && len(unit.Payload) == 0
 			return result, err
 		})
-		if err != nil || message != "" || exploresAndCounts != expected {
-			t.Errorf("%s: the root unit finishes the job: %t, with the errors %q and %v; expected %t", path, exploresAndCounts, message, err, expected)
+		if err != nil || failure.Message != "" || exploresAndCounts != expected {
+			t.Errorf("%s: the root unit finishes the job: %t, with the errors %q and %v; expected %t", path, exploresAndCounts, failure.Message, err, expected)
 		}
 	}
 }

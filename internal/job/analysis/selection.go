@@ -77,7 +77,7 @@ func executeSelectionUnit(
 	request.OutputPath = filepath.Join(client.GetDirectory(), "all.trace")
 	reply, err := client.RunPlan(request)
 	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
-		result.Error = targetError.Message
+		result.SetError(targetError)
 		if !spec.Options.SkipCounting {
 			result.Summary.Recording = &report.Recording{} // The script is invalid, as if it had been recorded in one unit.
 		}

@@ -37,7 +37,7 @@ func executeStoredFaults(ctx context.Context, spec job.Spec, _ job.Unit, environ
 	units := listExecutionUnits(digest.Hash{}, stored.ExecutionCount)[stored.BaselineIndex:]
 	scratch := scratchEnvironment{environment, filepath.Join(environment.GetScratchDirectory(), "baseline")}
 	defer os.RemoveAll(scratch.directory)
-	baseline, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+	baseline, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 		if len(unit.Payload) == 0 {
 			unit = units[0]
 		}
@@ -47,5 +47,6 @@ func executeStoredFaults(ctx context.Context, spec job.Spec, _ job.Unit, environ
 		// The baseline has the production servers, so no other execution need have its findings. Their blobs were temporary.
 		return job.Result{Summary: summarizeUnexplorable(failedBaselineReason, big.NewInt(1)), Children: units[:1]}, err
 	}
-	return job.Result{Summary: report.Summary{States: baseline.States, Statistics: baseline.Statistics}, Children: units[1:], Error: message}, err
+	summary := report.Summary{States: baseline.States, Statistics: baseline.Statistics}
+	return job.Result{Summary: summary, Children: units[1:], Error: failure.Message, ErrorCode: failure.Code}, err
 }

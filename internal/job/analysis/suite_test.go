@@ -13,6 +13,7 @@ import (
 	"lakemoor.example/crashcut/internal/model/trace/tracetest"
 	"lakemoor.example/crashcut/internal/recorder"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/trace"
 	"lakemoor.example/crashcut/test/testutil"
 )
@@ -34,16 +35,18 @@ func TestFailedAuditEndsASuite(t *testing.T) {
 		return convertDisagreement(job.Result{Summary: u.summary}, err)
 	})
 	result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/inconsistent"), job.Unit{}))(t)
-	if !strings.HasPrefix(result.Error, "workload 0000000: audit failed") {
+	if !strings.HasPrefix(result.Error, "workload 0000000: audit failed") || !result.IsDisagreement() {
 		t.Errorf("the error is %q and the deferred error %q, expected a failed audit that ends the job", result.Error, result.Summary.DeferredError)
 	}
 }
 
 func TestFailedAuditOfAFixTrialEndsItsJob(t *testing.T) {
 	runner, newSpec := newPooledRunner(t, ExecuteUnit)
-	for message, expected := range map[string]string{"audit failed: a crash": "test of a fix: audit failed: a crash", "deadlock": ""} {
+	for failure, expected := range map[step.Failure]string{
+		{Message: "audit failed: a crash", Code: step.Disagreement}: "test of a fix: audit failed: a crash", {Message: "deadlock"}: "",
+	} {
 		join := trialJoinKind.NewUnit(repair.Request{})
-		join.Nested = &job.NestedJob{Error: message}
+		join.Nested = &job.NestedJob{Error: failure.Message, ErrorCode: failure.Code}
 		if result := testutil.RequireValue(runner.Execute(t.Context(), newSpec("/correct"), join))(t); result.Error != expected {
 			t.Errorf("the error is %q, expected %q", result.Error, expected)
 		}

@@ -16,7 +16,7 @@ func TestConcurrentVerificationEqualsSerialVerification(t *testing.T) {
 	defer func() { costlyImageSize = defaultSize }()
 	runJob := func(spec job.Spec, imageSize int) (summary report.Summary, message string, kinds []string) {
 		costlyImageSize = imageSize
-		summary, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+		summary, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 			kinds = append(kinds, unit.DescribeKind())
 			return runner.Execute(t.Context(), spec, unit)
 		})
@@ -24,7 +24,7 @@ func TestConcurrentVerificationEqualsSerialVerification(t *testing.T) {
 			t.Fatal(err)
 		}
 		summary.Statistics = report.Statistics{}
-		return summary, message, kinds
+		return summary, failure.Message, kinds
 	}
 	spec := newSpec("/broken")
 	expected, _, _ := runJob(spec, defaultSize)

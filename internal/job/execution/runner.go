@@ -68,7 +68,7 @@ func (r Runner) Execute(ctx context.Context, spec job.Spec, unit job.Unit) (job.
 		if !hasError || !environment.hasReusedProcess.Load() {
 			result = result.ApplyLimits()
 			// An error of a suite usually recurs in each of its thousands of units, and an invalid script has no report.
-			result.KeepsOtherUnits = result.Error != "" && !job.IsDisagreement(result.Error) && spec.Options.Suite == "" &&
+			result.KeepsOtherUnits = result.Error != "" && !result.IsDisagreement() && spec.Options.Suite == "" &&
 				!result.Summary.HasInvalidScript()
 			return result, err
 		}

@@ -16,6 +16,7 @@ import (
 	"lakemoor.example/crashcut/internal/class/branch"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 const (
@@ -252,6 +253,7 @@ func TestDisagreementThatDoesNotRecurEndsTheJob(t *testing.T) {
 		branch.ErrNondeterministic.Error(), "audit failed: the tally has 3 states", "recovery or its check is not deterministic",
 	} {
 		for _, first := range []job.Result{{Error: message}, {Summary: report.Summary{DeferredError: message}}} {
+			first.ErrorCode = step.Disagreement
 			var callCount atomic.Int64
 			requireOutcome(t, runJob(t.Context(), t, func(context.Context, job.Spec, job.Unit) (job.Result, error) {
 				if callCount.Add(1) == 1 {

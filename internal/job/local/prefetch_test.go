@@ -48,13 +48,13 @@ func TestJobRunsNoScenarioThatThePrefetchHasPassed(t *testing.T) {
 	table.startPrefetch(t.Context(), spec)
 	table.waitForPrefetch()
 	prefetchedCount := counted.storeCount.Load()
-	_, message, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
+	_, failure, err := job.RunUnits(func(unit job.Unit) (job.Result, error) {
 		result, err := runner.Execute(t.Context(), spec, unit)
 		spec = spec.Resolve(&result.Summary)
 		return result, err
 	})
-	if count := counted.storeCount.Load(); err != nil || message != "" || prefetchedCount != 1 || count != 1 {
-		t.Errorf("the stores are %d before the job and %d after it, with the errors %q and %v; expected 1 and 1", prefetchedCount, count, message, err)
+	if count := counted.storeCount.Load(); err != nil || failure.Message != "" || prefetchedCount != 1 || count != 1 {
+		t.Errorf("the stores are %d before the job and %d after it, with the errors %q and %v; expected 1 and 1", prefetchedCount, count, failure.Message, err)
 	}
 }
 

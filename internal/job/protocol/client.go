@@ -11,13 +11,12 @@ import (
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/job/process"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
 // TargetError is a deterministic error of the target or of its input, which no retry removes.
-type TargetError struct{ Message string }
-
-func (e *TargetError) Error() string { return e.Message }
+type TargetError = step.Failure
 
 // version2TransientPrefix starts the message of a TransientError in version2, which has no Reply.
 const version2TransientPrefix = "transient: "
@@ -58,7 +57,7 @@ func connectClient(started *process.Process, err error) (*Client, error) {
 	if err := stopTarget(started); handshake == "" {
 		return nil, err
 	}
-	return nil, &TargetError{fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q",
+	return nil, &TargetError{Message: fmt.Sprintf("the program is not a target for this release: it printed %q, expected %q",
 		handshake, formatHandshake(Version))}
 }
 
@@ -74,13 +73,13 @@ func (c *Client) JudgeImages(states []persistence.Set) ([]explore.Outcome, error
 		return nil, err
 	}
 	if len(encodings) != len(states) {
-		return nil, &TargetError{fmt.Sprintf("the target judged %d of %d images", len(encodings), len(states))}
+		return nil, &TargetError{Message: fmt.Sprintf("the target judged %d of %d images", len(encodings), len(states))}
 	}
 	outcomes := make([]explore.Outcome, len(states))
 	for index, data := range encodings {
 		var isValid bool
 		if outcomes[index], isValid = c.decoder.DecodeOutcome(data); !isValid {
-			return nil, &TargetError{fmt.Sprintf("the target's outcome of image %d is not in the format %q", index, explore.OutcomeFormat)}
+			return nil, &TargetError{Message: fmt.Sprintf("the target's outcome of image %d is not in the format %q", index, explore.OutcomeFormat)}
 		}
 	}
 	return outcomes, nil
@@ -167,7 +166,7 @@ func callMethod[T any](c *Client, method string, request any) (T, error) {
 	case TransientError:
 		return reply.Value, errors.New(reply.ErrorMessage)
 	default:
-		return reply.Value, &TargetError{reply.ErrorMessage}
+		return reply.Value, &TargetError{Message: reply.ErrorMessage, Code: reply.FailureCode}
 	}
 }
 

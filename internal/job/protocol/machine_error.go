@@ -13,6 +13,9 @@ import (
 // RetryVariable is set for a recorder whose caller retries it after the exit status sandbox.ExitAborted.
 const RetryVariable = "CRASHCUT_RETRIES_RECORDER"
 
+// ExitDisagreement is the exit status of such a recorder after a step.Disagreement.
+const ExitDisagreement = sandbox.ExitAborted - 1
+
 // machineErrnos depend on no script, trace or image.
 var machineErrnos = []error{
 	syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EAGAIN, syscall.EIO, syscall.EROFS, disk.ErrResource,

@@ -41,14 +41,14 @@ func (c *Client) openOrClose(tracePath string, spec job.Spec, graph *persistence
 func (c *Client) openTrace(request OpenRequest, graph *persistence.Graph) (err error) {
 	if c.Version == version2 {
 		if request.IsOtherBuild {
-			return &TargetError{"the target declares no disk format, so it evaluates only the traces that it has recorded"}
+			return &TargetError{Message: "the target declares no disk format, so it evaluates only the traces that it has recorded"}
 		}
 		c.Declarations.EngineVersion = version2Engine
 		_, err = callMethod[bool](c, "Open", request)
 		return err
 	}
 	if c.Declarations, err = callMethod[Declarations](c, "Open", request); err == nil && c.Declarations.GraphDigest != graph.ComputeDigest() {
-		return &TargetError{fmt.Sprintf("the target (engine version %.20s) and crashcut (engine version %s) build different graphs "+
+		return &TargetError{Message: fmt.Sprintf("the target (engine version %.20s) and crashcut (engine version %s) build different graphs "+
 			"from the trace; build both from one release", c.Declarations.EngineVersion, version.Engine)}
 	}
 	return err
@@ -65,7 +65,7 @@ func (c *Client) DescribeTarget() (Declarations, error) {
 // RequireEngine returns a *TargetError if spec does not admit the target's engine.
 func (d Declarations) RequireEngine(spec job.Spec) error {
 	if err := version.RequireEngine(d.EngineVersion); err != nil && !version.IsOlderEngine(spec.EngineVersion) {
-		return &TargetError{err.Error()}
+		return &TargetError{Message: err.Error()}
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/class/explore"
 	"lakemoor.example/crashcut/internal/model/persistence"
+	"lakemoor.example/crashcut/internal/step"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -111,5 +112,5 @@ func newReply[T any](value T, err error) Reply[T] {
 	if _, isTransient := errors.AsType[transientError](err); isTransient {
 		return Reply[T]{ErrorCode: TransientError, ErrorMessage: err.Error()}
 	}
-	return Reply[T]{ErrorCode: DeterministicError, ErrorMessage: err.Error()}
+	return Reply[T]{ErrorCode: DeterministicError, ErrorMessage: err.Error(), FailureCode: step.GetFailureCode(err)}
 }

@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"lakemoor.example/crashcut/internal/job"
@@ -48,9 +49,10 @@ func runHistoryRecorder(
 	}()
 	request := protocol.HistoryRequest{TracePath: inputPath, OutputPath: filepath.Join(client.GetDirectory(), traceName), Part: part}
 	err = client.RecordHistories(request)
-	if targetError, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
-		// The job's error is then the least of its parts, in any order.
-		return job.Result{Error: "the target cannot repeat the calls of the traced program: " + targetError.Message, KeepsOtherUnits: part.End > 0}, nil
+	if _, isFinal := errors.AsType[*protocol.TargetError](err); isFinal {
+		result.SetError(fmt.Errorf("the target cannot repeat the calls of the traced program: %w", err))
+		result.KeepsOtherUnits = part.End > 0 // The job's error is then the least of its parts, in any order.
+		return result, nil
 	} else if err != nil {
 		return result, err
 	}

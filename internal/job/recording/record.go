@@ -19,6 +19,7 @@ import (
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/model/trace"
 	"lakemoor.example/crashcut/internal/result/report"
+	"lakemoor.example/crashcut/internal/step"
 	sdktrace "lakemoor.example/crashcut/sdk/trace"
 )
 
@@ -65,7 +66,8 @@ func runRecorder(ctx context.Context, spec job.Spec, environment job.Environment
 	case !command.ProcessState.Success():
 		result.Error, recorded.Output = cmp.Or(TrimProgramName(recorded.Output), "the target did not record it: "+err.Error()), ""
 	}
-	if job.IsDisagreement(result.Error) {
+	if command.ProcessState.ExitCode() == protocol.ExitDisagreement {
+		result.ErrorCode = step.Disagreement
 		result.Summary.Recording = nil // The build is at fault, so the script is not invalid.
 	}
 	return result, nil

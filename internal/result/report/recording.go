@@ -2,9 +2,9 @@ package report
 
 import (
 	"cmp"
-	"errors"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/step"
 )
 
 // Recording is the result of a unit that has recorded the script of a job. It is immutable.
@@ -49,7 +49,7 @@ func mergeRecordings(a, b *Recording) *Recording {
 // ValidateRecording returns an error if the job has judged another first execution than its trace has.
 func (s *Summary) ValidateRecording() error {
 	if s.Recording != nil && s.Recording.IsInconsistent {
-		return errors.New("the target is not deterministic: two recordings of the script differ. Run `crashcut record`, and check its trace")
+		return step.NewDisagreement("the target is not deterministic: two recordings of the script differ. Run `crashcut record`, and check its trace")
 	}
 	return nil
 }
