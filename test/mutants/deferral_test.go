@@ -100,3 +100,12 @@ func TestOtherContractJudgesEachRetainedExecutionOnce(t *testing.T) {
 		t.Errorf("the job has %d executions under the contract strict, expected %d", actual, expected)
 	}
 }
+
+// Engine version 9 has stored the progress of its races in this trace. The restart of its script fails after a second crash.
+func TestTraceWithTheProgressOfAnEarlierEngineIsJudged(t *testing.T) {
+	t.Parallel()
+	result := runCheck(t, exitFailed, "--target", filepath.Join(binaryDirectory, "stripefs"), "testdata/deferred-engine-9.trace")[0]
+	if len(result.Findings) != 1 || !result.Coverage.HasKind(report.ScheduleBound) || result.Coverage.HasKind("deferred_races") {
+		t.Errorf("the findings are %+v and the coverage %+v, expected one finding, a bound and no progress", result.Findings, result.Coverage)
+	}
+}
