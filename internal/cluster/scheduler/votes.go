@@ -9,6 +9,7 @@ import (
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 )
 
 // A committed result is never retracted, so a doubtful one is withheld until another worker has computed the same. The leader
