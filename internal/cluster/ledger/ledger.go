@@ -242,11 +242,11 @@ func (l *Ledger) indexJob(record *Job, sign int) {
 		l.activeJobCount += sign
 		l.pendingUnitCount += sign * len(record.Pending)
 	} else if sign > 0 && record.Status == report.Complete {
-		records := append(l.completeJobs[key], record)
+		l.completeJobs[key] = append(l.completeJobs[key], record)
+		records := l.completeJobs[key]
 		if last := len(records) - 1; record.ID < records[0].ID {
 			records[0], records[last] = records[last], records[0]
 		}
-		l.completeJobs[key] = records
 	}
 }
 
