@@ -85,7 +85,7 @@ func OpenDisk(directory, clusterID string) (*Disk, State, error) {
 	}
 	d := &Disk{directory: directory, clusterID: clusterID}
 	// A writable open visits the pages in a goroutine of its own, where nothing can recover from a damaged one.
-	state, err := ReadDisk(directory)
+	state, err := readDisk(directory, checkPages)
 	if err == nil && state.ClusterID != "" && state.ClusterID != clusterID {
 		return nil, State{}, fmt.Errorf("%s belongs to the cluster %s, and the credential to %s; "+
 			"pass that cluster's credential, or an empty data directory", directory, state.ClusterID, clusterID)
@@ -131,7 +131,12 @@ func (d *Disk) CheckFiles() error {
 }
 
 // ReadDisk returns the content of the storage in directory, and modifies nothing.
-func ReadDisk(directory string) (state State, err error) {
+func ReadDisk(directory string) (State, error) {
+	return readDisk(directory, func(*bbolt.Tx) error { return nil })
+}
+
+// readDisk is ReadDisk that then calls check.
+func readDisk(directory string, check func(*bbolt.Tx) error) (state State, err error) {
 	// bbolt panics or faults on a damaged page.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -144,19 +149,16 @@ func ReadDisk(directory string) (state State, err error) {
 		return state, err
 	}
 	defer d.database.Close()
-	state, err = d.loadState()
+	if state, err = d.loadState(); err == nil {
+		err = d.database.View(check)
+	}
 	if lastIndex := state.Snapshot.Position.Index + uint64(len(state.Entries)); err == nil && state.HardState.Commit > lastIndex {
 		err = fmt.Errorf("log entry %d is missing", lastIndex+1)
 	}
 	return state, err
 }
 
-func openDatabase(path string, isReadOnly bool) (_ *bbolt.DB, err error) {
-	defer func() { // Only a writable open checks the sizes of the pages, and it panics on a wrong one.
-		if value := recover(); value != nil {
-			err = fmt.Errorf("%s is corrupt: %.200s", logFileName, fmt.Sprint(value))
-		}
-	}()
+func openDatabase(path string, isReadOnly bool) (*bbolt.DB, error) {
 	return bbolt.Open(path, 0o600,
 		&bbolt.Options{Timeout: 5 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly})
 }

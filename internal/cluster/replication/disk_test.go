@@ -105,7 +105,14 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 	intact, err := os.ReadFile(filepath.Join(directory, logFileName))
 	requireNoError(t, err)
 	for offset := 2 * pageSize; offset < len(intact); offset += pageSize { // bbolt falls back from one meta page to the other.
-		for _, damaged := range [][]byte{intact[:offset], slices.Concat(intact[:offset], make([]byte, pageSize), intact[offset+pageSize:])} {
+		copies := [][]byte{intact[:offset], slices.Concat(intact[:offset], make([]byte, pageSize), intact[offset+pageSize:])}
+		for fieldOffset := range pageHeaderBytes + elementBytes {
+			if intact[offset] != 0 { // The page has been used.
+				copies = append(copies, slices.Clone(intact))
+				copies[len(copies)-1][offset+fieldOffset] ^= 1
+			}
+		}
+		for _, damaged := range copies {
 			requireNoError(t, os.WriteFile(filepath.Join(directory, logFileName), damaged, 0o600))
 			disk, state, err := OpenDisk(directory, "cluster")
 			if err == nil {
@@ -115,31 +122,6 @@ func TestDamagedPageNamesTheRemedy(t *testing.T) {
 				t.Errorf("damage at offset %d gives %d entries and the error %v", offset, len(state.Entries), err)
 			}
 		}
-	}
-}
-
-func TestDamagedPageHeaderNamesTheRemedy(t *testing.T) {
-	const overflowFieldOffset = 12
-	directory, pageSize := t.TempDir(), os.Getpagesize()
-	disk, _, err := OpenDisk(directory, "cluster")
-	requireNoError(t, err)
-	requireNoError(t, disk.Save(Update{Members: make([]Member, 1), Entries: newEntries(1, 1, 300)}))
-	requireNoError(t, disk.Close())
-	intact, err := os.ReadFile(filepath.Join(directory, logFileName))
-	requireNoError(t, err)
-	refusalCount := 0
-	for offset := 2 * pageSize; offset < len(intact); offset += pageSize {
-		damaged, damagedDirectory := slices.Clone(intact), t.TempDir()
-		damaged[offset+overflowFieldOffset] ^= 1
-		requireNoError(t, os.WriteFile(filepath.Join(damagedDirectory, logFileName), damaged, 0o600))
-		if disk, _, err := OpenDisk(damagedDirectory, "cluster"); err == nil {
-			requireNoError(t, disk.Close())
-		} else if refusalCount++; !strings.Contains(err.Error(), "remove this directory") {
-			t.Errorf("damage at offset %d gives the error %v", offset, err)
-		}
-	}
-	if refusalCount == 0 {
-		t.Error("no damaged header was refused")
 	}
 }
 
