@@ -101,14 +101,26 @@ func addDeclaredClasses(result *explore.Result, s *Search, table *guard.Table, c
 // DescribeWidestRead returns entries with the read that has kept s from finishing, and the declaration that would cover it.
 func (r *Runner) DescribeWidestRead(ctx context.Context, s *Search) (report.Coverage, error) {
 	s.indexRuns()
-	widest := s.Runs[s.widestIndex]
-	if _, isComplete := s.findIncompleteLevel(); isComplete || len(widest.In) == 0 {
+	// The sizes of a file are a chain, so a class has one of them, but a region is split by all.
+	listNodes := func(run Run) []persistence.Node {
+		splits := slices.DeleteFunc(slices.Clone(run.Splits), func(node persistence.Node) bool { return !r.graph.IsPersist(node) })
+		if len(splits) > len(run.In) && !run.HasNoClass {
+			return splits
+		}
+		return run.In
+	}
+	if _, isComplete := s.findIncompleteLevel(); isComplete {
+		return nil, nil
+	}
+	widest := slices.MaxFunc(s.Runs, func(a, b Run) int { return len(listNodes(a)) - len(listNodes(b)) })
+	nodes := listNodes(widest)
+	if len(nodes) == 0 {
 		return nil, nil
 	}
 	pair, _, _ := r.buildPair(s, widest.Request) // A run with a class has a pair.
 	result, err := r.getOutcome(ctx, pair)
 	index := sort.Search(len(result.Accesses), func(index int) bool {
-		return slices.Contains(r.source.FindDependencies(pair, result.Accesses[:index+1]).In, widest.In[len(widest.In)/2])
+		return slices.Contains(r.source.FindDependencies(pair, result.Accesses[:index+1]).In, nodes[len(nodes)/2])
 	})
 	if err != nil || index == len(result.Accesses) {
 		return nil, err
@@ -119,19 +131,19 @@ func (r *Runner) DescribeWidestRead(ctx context.Context, s *Search) (report.Cove
 		read = fmt.Sprintf("%d bytes at offset %d of %s", access.Length, access.Offset, access.Path)
 	}
 	coverage := report.Coverage{{Kind: "widest_read", Text: "a read by which the checker depends on much unsynced data", Items: []string{read}}}
-	isDeclared := slices.ContainsFunc(r.declarations, func(d Declaration) bool { return d.matchesPath(access.Path) })
-	if fileID := r.source.FindFile(pair, access.Path); fileID != 0 && !isDeclared && !s.hasFailure() {
-		coverage = append(coverage, r.suggestDeclaration(fileID, access.Path))
+	declared := r.findDeclaration(access.Path)
+	if fileID := r.source.FindFile(pair, access.Path); fileID != 0 && (declared == nil || declared.Kind != Checksummed) && !s.hasFailure() {
+		coverage = append(coverage, r.suggestDeclaration(fileID, access.Path, declared != nil))
 	}
 	return coverage, nil
 }
 
-// suggestDeclaration suggests AppendOnly for a file that grows past an earlier version, and otherwise Checksummed.
-func (r *Runner) suggestDeclaration(fileID int32, imagePath string) report.CoverageEntry {
+// suggestDeclaration suggests AppendOnly for a file that grows past an earlier version, unless it isDeclared so, and otherwise Checksummed.
+func (r *Runner) suggestDeclaration(fileID int32, imagePath string, isDeclared bool) report.CoverageEntry {
 	declaration := Declaration{Checksummed, numbered.ReplaceNumbers(path.Base(imagePath), func(string) string { return "*" })}
-	text := "if the checker rejects every torn content of a file, as by a checksum, declare that"
+	text := "if the checker treats all torn contents of a file alike, as by a checksum, declare that"
 	versions := r.getDeclaredFile(fileKey{FileID: fileID, Kind: AppendOnly}).versions
-	if len(versions) > 2 || len(versions) == 2 && versions[0].size > 0 {
+	if !isDeclared && (len(versions) > 2 || len(versions) == 2 && versions[0].size > 0) {
 		declaration.Kind = AppendOnly
 		text = "if the checker ignores what follows the last complete append to a file, declare that"
 	}

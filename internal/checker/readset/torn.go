@@ -85,13 +85,23 @@ func (r *Runner) applyDeclarations(pair persistence.Set, accesses []image.Access
 	return reads
 }
 
+// findDeclaration returns the declaration for imagePath, or nil. Checksummed takes precedence, because it states more.
+func (r *Runner) findDeclaration(imagePath string) (found *Declaration) {
+	for index, declaration := range r.declarations {
+		if declaration.matchesPath(imagePath) && (found == nil || declaration.Kind < found.Kind) {
+			found = &r.declarations[index]
+		}
+	}
+	return found
+}
+
 // addDeclaredFile returns nil unless imagePath is a declared file in pair.
 func (r *Runner) addDeclaredFile(reads *declaredReads, pair persistence.Set, imagePath string) *fileState {
-	index := slices.IndexFunc(r.declarations, func(d Declaration) bool { return d.matchesPath(imagePath) })
-	if index < 0 {
+	declaration := r.findDeclaration(imagePath)
+	if declaration == nil {
 		return nil
 	}
-	key := fileKey{FileID: r.source.FindFile(pair, imagePath), Kind: r.declarations[index].Kind}
+	key := fileKey{FileID: r.source.FindFile(pair, imagePath), Kind: declaration.Kind}
 	if key.FileID == 0 {
 		return nil
 	}
@@ -100,7 +110,7 @@ func (r *Runner) addDeclaredFile(reads *declaredReads, pair persistence.Set, ima
 	reads.conditions = append(reads.conditions, state.conditions...)
 	reads.sectorCount += len(file.Sectors)
 	if len(state.tornVersions) > 0 {
-		reads.tornFiles = append(reads.tornFiles, tornFile{file, r.declarations[index], state.tornVersions})
+		reads.tornFiles = append(reads.tornFiles, tornFile{file, *declaration, state.tornVersions})
 	}
 	return &state
 }

@@ -139,7 +139,9 @@ func (b Batch) DescribeLimits(jobReport report.Report) []Field {
 			Field{"Note", "The findings are complete; only their counts are lower bounds. Raise --tally-budget for exact counts."},
 		)
 	}
-	if b.GetContinueCommand != nil && jobReport.Status == report.Complete && hasReachedRunBudget(jobReport) {
+	if flags := jobReport.Coverage.ListItems(report.SuggestedDeclaration); len(flags) > 0 && len(jobReport.Findings) == 0 {
+		fields = append(fields, Field{"Declare", "If its condition in the coverage holds, repeat this command with:\n" + strings.Join(flags, " ")})
+	} else if b.GetContinueCommand != nil && jobReport.Status == report.Complete && hasReachedRunBudget(jobReport) {
 		fields = append(fields, Field{"Continue", "The run budget has ended the search. To raise it:\n" + b.GetContinueCommand(jobReport.JobID)})
 	}
 	return fields
