@@ -92,7 +92,7 @@ func TestStripefsUnderTheTracerAgreesWithTheSDK(t *testing.T) {
 	const workload = "stripefs/replace.star"
 	tracePath, expected := filepath.Join(t.TempDir(), "traced.trace"), []string{"order write rename"}
 	runCommand(t, 0, "stripefs/record.sh", workload, tracePath)
-	traced, recorded := checkInput(t, expected, tracePath), checkInput(t, expected, workload)
+	traced, recorded := checkInput(t, expected, "--run-budget", "200000", tracePath), checkInput(t, expected, workload)
 	// Only `stripefs serve` counts a rename, on one metadata server and then on the other. Each count changes the name of the
 	// revision, its attribute on three directories, the boot record and the counters, in order.
 	const statesPerRename = 1 + 2*6
