@@ -37,6 +37,9 @@ var loopbackEnvironment = []string{
 	"HYDRA_IFACE=lo", "FI_TCP_IFACE=lo", "UCX_NET_DEVICES=lo", "OMPI_MCA_btl_tcp_if_include=lo",
 }
 
+// defaultEnvironment keeps the idle threads of OpenBLAS from spinning on every core, during which no hold could end.
+var defaultEnvironment = []string{"OPENBLAS_THREAD_TIMEOUT=4"}
+
 // runner starts the tracer of each run.
 type runner struct {
 	request          capture.Request
@@ -66,7 +69,7 @@ func (r *runner) prepareRequest(o Options, scratchDirectory string) (err error) 
 	request.ProgramPath = program.Path
 	// LeakSanitizer cannot run under ptrace.
 	leakOptions := "LSAN_OPTIONS=" + strings.TrimPrefix(os.Getenv("LSAN_OPTIONS")+":detect_leaks=0", ":")
-	request.Environment = mergeEnvironments(program.Environ(), terminalEnvironment, []string{searchPath, leakOptions})
+	request.Environment = mergeEnvironments(defaultEnvironment, program.Environ(), terminalEnvironment, []string{searchPath, leakOptions})
 	if o.RecordsStacks {
 		request.Environment = append(request.Environment, "CRASHCUT_PYTHON_STACKS=1")
 	}

@@ -191,6 +191,15 @@ func (c *call) resolvePath(directory int32, rest string, followsLastLink bool) o
 			return start
 		}
 	}
+	if directory, name := path.Split(rest); root == "/" && name != "" && directory != "" {
+		if !path.IsAbs(directory) {
+			directory = current + "/" + directory
+		}
+		if hasNoLink(directory) {
+			current = path.Clean(directory)
+			rest = name
+		}
+	}
 	for linkCount := 0; rest != "" && linkCount <= ptrace.MaxLinkCount; {
 		if path.IsAbs(rest) {
 			current = root
@@ -216,6 +225,12 @@ func (c *call) resolvePath(directory int32, rest string, followsLastLink bool) o
 		}
 	}
 	return operand{c.LocatePath(current), readLinkStatus(current), current}
+}
+
+// hasNoLink reports whether directory exists, and its path has no symbolic link. That spares a readlink per name.
+func hasNoLink(directory string) bool {
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, directory, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	return err == nil && unix.Close(descriptor) == nil
 }
 
 // declareStep makes c a step on target.

@@ -74,8 +74,22 @@ WRAP(Wait, return await_request(a, b))
 WRAP(Waitall, return AWAIT(CALL(Testall, a, b, &is_complete, c)))
 WRAP(Recv, word request = 0; return CALL(Irecv, a, b, c, d, e, f, &request) ?: await_request((word)&request, g))
 
+// In its other waits, MPICH yields by a sleep of 1 ns after each poll. Those waits have no visible end, so the pauses are constant.
+int nanosleep(const struct timespec *duration, struct timespec *remainder) {
+	enum { POLLS_PER_PAUSE = 64, PAUSE_MICROSECONDS = 500 };
+	static __thread unsigned poll_count;
+	static int (*function)(const struct timespec *, struct timespec *);
+	if (duration->tv_sec != 0 || duration->tv_nsec != 1) {
+		if (function == NULL) function = find_symbol("nanosleep");
+		return function(duration, remainder);
+	}
+	if (++poll_count % POLLS_PER_PAUSE == 0) sleep_untraced(PAUSE_MICROSECONDS);
+	return 0;
+}
+
 static int initialize_library(word argument_count, word arguments, int *provided_level) {
 	enum { THREAD_MULTIPLE = 3 };
+	setenv("MPIR_CVAR_ENABLE_HEAVY_YIELD", "1", 0);
 	int result = CALL(Init_thread, argument_count, arguments, THREAD_MULTIPLE, provided_level);
 	if (result != 0) return result;
 	require_support(*provided_level == THREAD_MULTIPLE, "a lower level than MPI_THREAD_MULTIPLE");
