@@ -7,10 +7,11 @@ import (
 	"syscall"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"lakemoor.example/crashcut/internal/base/heap"
 	"lakemoor.example/crashcut/internal/base/numbered"
 	"lakemoor.example/crashcut/sdk/disk"
-	"lakemoor.example/crashcut/sdk/pattern"
 	"lakemoor.example/crashcut/sdk/task"
 )
 
@@ -27,7 +28,7 @@ const HashLength = 32
 
 // HashString returns a hash that identifies data in a key.
 func HashString(data string) string {
-	sum := pattern.HashString(data).Bytes()
+	sum := xxh3.HashString128(data).Bytes()
 	return hex.EncodeToString(sum[:])
 }
 
