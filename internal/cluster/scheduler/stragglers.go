@@ -13,6 +13,8 @@ const (
 	stragglerMargin = 200 * time.Millisecond
 	// initialStragglerAge applies until a unit has been committed.
 	initialStragglerAge = 5 * time.Second
+	// newTargetAge is the least age of a straggler whose target has had no result.
+	newTargetAge = 3 * time.Second
 	// At most one of speculationInterval workers runs a duplicate that rests only on an estimate.
 	speculationInterval = 20
 )
@@ -116,6 +118,9 @@ func (s *Scheduler) listStragglers() (stragglers []straggler, duplicateCount, sp
 			expected := s.estimateDuration(u)
 			if len(u.leases) == 2 && len(u.votes) == 0 && !u.leases[0].worker.isSlow { // A unit that is late on two workers is probably long.
 				expected *= 3
+			}
+			if s.mayHang(u) { // Its worker must also fetch and start the build.
+				expected = max(expected, newTargetAge)
 			}
 			if age > expected {
 				stragglers = append(stragglers, straggler{u, float64(age) / float64(expected)})

@@ -103,17 +103,37 @@ func (s *Scheduler) needsConfirmation(u *unit, w *worker) bool {
 	return u.job.record.VerifiesResults || w == nil || !s.isTrusted(w)
 }
 
+// mayHang reports whether the target of u has not delivered any result. Such a build may be broken, so it gets one slot per unit.
+func (s *Scheduler) mayHang(u *unit) bool {
+	return u.job.record.CommittedUnitCount == 0 && !s.responsiveTargets[u.job.record.Spec.Target]
+}
+
+// recordResponsiveTarget starts the copies that have waited for the first result of target.
+func (s *Scheduler) recordResponsiveTarget(target digest.Hash) {
+	if s.responsiveTargets[target] {
+		return
+	}
+	s.responsiveTargets[target] = true
+	for _, w := range s.workers {
+		for _, l := range w.leases {
+			if l.unit.job.record.Spec.Target == target {
+				s.enqueueUnit(l.unit)
+			}
+		}
+	}
+}
+
 // countMissingCopies returns the number of further workers that should start u now. Both copies of a unit that needs
 // confirmation run at once, and a slow worker's copy counts for nothing.
 func (s *Scheduler) countMissingCopies(u *unit) int {
 	if u.isCommitting() {
 		return 0
 	}
-	liveCount, slowCount, isSufficient := 0, 0, len(u.votes) > 0 || u.hasFailed() || u.isIrreproducible()
+	liveCount, slowCount, isSufficient := 0, 0, len(u.votes) > 0 || u.hasFailed() || u.isIrreproducible() || s.mayHang(u)
 	for _, l := range u.leases {
 		switch {
 		case l.worker.isSilent:
-		case (l.worker.isSlow || l.isOverdue) && slowCount == 0:
+		case (l.worker.isSlow && !s.mayHang(u) || l.isOverdue) && slowCount == 0:
 			slowCount++
 		default:
 			liveCount++
@@ -170,6 +190,7 @@ func (s *Scheduler) JudgeResult(request *api.CompleteRequest) (isDecided bool) {
 	l := u.findLease(w)
 	cast := vote{workerName: request.WorkerName, inputs: voteInputs{request.InputHash, request.BatchWork}, resultHash: request.ResultHash, castAt: s.now}
 	u.kind = request.Kind
+	s.recordResponsiveTarget(u.job.record.Spec.Target)
 	if request.CanBeWithheld {
 		cast.verdictHash = hashVerdicts(&request.Result)
 	}

@@ -107,6 +107,20 @@ func TestVerdictsOfIrreproducibleUnitsAreStillConfirmed(t *testing.T) {
 	}
 }
 
+func TestBuildWithoutAResultGetsOneSlotPerUnit(t *testing.T) {
+	f := newFleet(t, 8)
+	f.getDuration = func(grant api.Grant) time.Duration {
+		return time.Duration(grant.Spec.Options.StateBudget) * time.Second
+	}
+	f.submitJobs(2)
+	if f.runFor(time.Second); f.runCount != 2 {
+		t.Errorf("%d units have started before the first result, expected 2", f.runCount)
+	}
+	if f.runFor(3 * fleetStep); f.runCount != 4 {
+		t.Errorf("%d units have started after the first result, expected 4", f.runCount)
+	}
+}
+
 func TestTrustEndsTheSecondEvaluationAndSurvivesAnElection(t *testing.T) {
 	f := newFleet(t, 4)
 	f.earnTrust()
