@@ -104,7 +104,8 @@ type Runner struct {
 	// inertReversals is shared by the metadataVariation of each image.
 	inertReversals map[digest.Hash]bool
 	// localFiles has the LocalFiles of all runs.
-	localFiles []string
+	localFiles  []string
+	recordPaths job.PathRecorder
 	// cpuTime is the CPUTime of the last run.
 	cpuTime time.Duration
 	// hasError is whether Run has returned an error, or has not returned.
@@ -131,6 +132,7 @@ func startServer(
 ) (_ *Runner, err error) {
 	r := &Runner{Timeout: DefaultTimeout, launcher: launcher, firstRequest: firstRequest, newestTrials: map[newestTrial]bool{}}
 	r.inertReversals = map[digest.Hash]bool{}
+	r.recordPaths = job.GetPathRecorder(ctx)
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -235,6 +237,9 @@ func (r *Runner) runOnce(img *image.Image, output []byte, request observer.Reque
 	}
 	r.localFiles = append(r.localFiles, result.LocalFiles...)
 	r.cpuTime = result.CPUTime
+	if err := r.recordPaths(result.MachinePaths); err != nil {
+		return result, err
+	}
 	r.updater.IsDirectoryUnchanged = !result.HasModifiedImage
 	r.HasWidenedReads = r.HasWidenedReads || result.HasWidenedReads
 	if result.MustRepeat {

@@ -1,15 +1,18 @@
 package observer
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 )
 
 // hashedPrefixLength bounds the part of a local file that is hashed, so that large reference data does not delay a run.
@@ -24,6 +27,33 @@ var environmentMarkers = []string{"conda-meta", "pyvenv.cfg", "os.py"}
 type localFileUse struct {
 	absolutePath string
 	usesContent  bool
+}
+
+// recordMachinePath adds file to Run.MachinePaths, by the requested path too, because a symbolic link in that may change.
+func (e *execution) recordMachinePath(file resolution, use pathUse) {
+	resolvedPath := cmp.Or(file.missingPath, file.absolutePath)
+	paths := []string{resolvedPath}
+	if path.IsAbs(file.requestedPath) && file.requestedPath != resolvedPath {
+		paths = append(paths, file.requestedPath)
+	}
+	paths = slices.DeleteFunc(paths, func(listedPath string) bool { return e.isMachinePathListed[listedPath] })
+	if len(paths) == 0 || resolvedPath == "" || e.isPrivatePath(resolvedPath) || strings.HasPrefix(file.requestedPath, "/proc/") {
+		return
+	}
+	if use&opens == 0 && file.missingPath == "" && unix.Access(resolvedPath+"/", unix.F_OK) == nil {
+		return
+	}
+	for _, addedPath := range paths {
+		e.isMachinePathListed[addedPath] = true
+	}
+	e.machinePaths = append(e.machinePaths, paths...)
+}
+
+// isPrivatePath reports whether absolutePath belongs to the kernel or to this sandbox, or is an ancestor of its scratch directory.
+func (e *execution) isPrivatePath(absolutePath string) bool {
+	containsPath := func(directory string) bool { return sandbox.IsWithin(absolutePath, directory) }
+	return slices.ContainsFunc([]string{"/proc", "/sys"}, containsPath) || path.Dir(absolutePath) == "/dev" ||
+		e.isScratchPath(absolutePath) || sandbox.IsWithin(e.workDirectory, absolutePath) || isTemporaryPath(absolutePath)
 }
 
 // recordLocalFile adds to Run.LocalFiles the existing absolutePath, which is outside the image and the scratch directories.

@@ -91,6 +91,7 @@ func (c *call) recordLookup(file resolution, use pathUse) {
 		c.executesInput = c.executesInput || use&executes != 0
 		return
 	}
+	c.recordMachinePath(file, use)
 	if use&executes != 0 && !c.isScratchPath(filePath) {
 		c.owner.attemptedProgram = path.Base(filePath)
 	}

@@ -130,6 +130,9 @@ type Run struct {
 
 	// CPUTime is that of the observer and all its checkers so far.
 	CPUTime time.Duration
+	// MachinePaths are those outside the private directories, existing or not, that no earlier run of the observer has looked up.
+	// They omit the directories that were not opened.
+	MachinePaths []string
 	// LocalFiles has an item of report.CheckerFiles for each file that no earlier run of the observer has looked up.
 	LocalFiles   []string
 	MissingPaths []MissingPath

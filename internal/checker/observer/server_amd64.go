@@ -70,13 +70,16 @@ type server struct {
 	// visitedPaths has the arguments of recordLocalFile, and localFiles its results since the last reply.
 	visitedPaths map[localFileUse]bool
 	localFiles   []string
-	scanBuffer   [1 << 16]byte
+	// isMachinePathListed has the elements of all Run.MachinePaths, and machinePaths those since the last reply.
+	isMachinePathListed map[string]bool
+	machinePaths        []string
+	scanBuffer          [1 << 16]byte
 }
 
 func serveRuns(command []string, logPath, workDirectory string) (err error) {
 	s := &server{
 		command: command, outputPath: command[2], readablePaths: map[string]bool{}, visitedPaths: map[localFileUse]bool{},
-		fixedDirectories: map[string]bool{}, softwareDirectories: map[string]bool{},
+		fixedDirectories: map[string]bool{}, softwareDirectories: map[string]bool{}, isMachinePathListed: map[string]bool{},
 	}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(command[1]))
 	if err != nil {
@@ -117,6 +120,8 @@ func serveRuns(command []string, logPath, workDirectory string) (err error) {
 		}
 		result, err := s.runRequest(request)
 		result.CPUTime = s.measureCPUTime()
+		result.MachinePaths = s.machinePaths
+		s.machinePaths = nil
 		if result.LocalFiles, s.localFiles = s.localFiles, nil; err == nil {
 			err = replies.Encode(result)
 		}
@@ -290,6 +295,10 @@ func (e *execution) handleStop(stop ptrace.Event) error {
 		if event == unix.PTRACE_EVENT_EXEC {
 			owner.attemptedProgram, owner.lastMissingName, owner.reportsFieldUses = "", "", false
 			delete(e.watchpoints, stop.TaskID)
+			// The kernel looks up the interpreter of a script without a further call.
+			if program, err := os.Readlink(ptrace.GetTaskDirectory(stop.TaskID) + "/exe"); err == nil {
+				e.recordMachinePath(resolution{absolutePath: program}, executes)
+			}
 		}
 		otherID, err := unix.PtraceGetEventMsg(stop.TaskID)
 		if err == nil && event != unix.PTRACE_EVENT_EXEC {

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"lakemoor.example/crashcut/internal/base/digest"
 	"lakemoor.example/crashcut/internal/base/durable"
+	"lakemoor.example/crashcut/internal/checker/observer"
 	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/job/execution"
+	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -19,10 +22,14 @@ import (
 type Cache struct {
 	// Blobs must be the blobs of the executions that the cache wraps.
 	Blobs *execution.LocalBlobs
+	// Sandbox must be that of those executions.
+	Sandbox *sandbox.Limits
 
 	directory string
 	// build is the hash of this program. It is part of each key, and so versions the entries.
 	build digest.Hash
+	// pathLogs has the function that returns the *pathLog of each job.Spec with a checker.
+	pathLogs sync.Map
 }
 
 // OpenCache creates directory if it is missing.
@@ -34,14 +41,38 @@ func OpenCache(directory string) (*Cache, error) {
 	return &Cache{Blobs: execution.NewLocalBlobs(directory), directory: directory, build: build}, nil
 }
 
-// Wrap returns a function that calls execute only for a unit whose result is not stored. It stores
-// nothing for a spec that is not hermetic.
+// getPathLog returns the log of spec under this process's variables and sandbox.
+func (c *Cache) getPathLog(spec job.Spec) (*pathLog, error) {
+	open, _ := c.pathLogs.LoadOrStore(spec, sync.OnceValues(func() (*pathLog, error) {
+		launcher := sandbox.Launcher{Limits: c.Sandbox}
+		variables := launcher.NewCommand(context.Background(), sandbox.OwnProgramPath).Env
+		key, err := json.Marshal([]any{c.build, spec, c.Sandbox, variables, launcher.ListCheckerVariables()})
+		if err != nil {
+			return nil, err
+		}
+		return openPathLog(filepath.Join(c.directory, digest.HashBytes(key).String()+".paths"))
+	}))
+	return open.(func() (*pathLog, error))()
+}
+
+// Wrap returns a function that calls execute only for a unit whose result is not stored. It stores nothing for a program whose
+// use of the machine's files is not observed.
 func (c *Cache) Wrap(execute ExecuteFunc) ExecuteFunc {
 	return func(ctx context.Context, spec job.Spec, unit job.Unit) (job.Result, error) {
-		if !spec.IsHermetic() {
+		var epoch string
+		switch {
+		case spec.IsHermetic():
+		case spec.IsProgram || !observer.IsSupported:
 			return execute(ctx, spec, unit)
+		default:
+			log, err := c.getPathLog(spec)
+			if err != nil {
+				return job.Result{}, err
+			}
+			epoch = log.epoch
+			ctx = job.WithPathRecorder(ctx, log.addPaths)
 		}
-		key, err := json.Marshal([]any{c.build, spec, unit})
+		key, err := json.Marshal([]any{c.build, spec, unit, epoch})
 		if err != nil {
 			return job.Result{}, err
 		}

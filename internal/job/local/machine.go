@@ -80,6 +80,7 @@ func OpenMachine(config Config) (*Machine, error) {
 		if m.cache, err = OpenCache(config.CacheDirectory); err != nil {
 			return nil, errors.Join(err, scratch.Close())
 		}
+		m.cache.Sandbox = config.Sandbox
 		m.Blobs = m.cache.Blobs
 	}
 	m.runner = execution.Runner{
