@@ -200,7 +200,9 @@ func (r *Runner) judgeImage(img *image.Image, output []byte) (*task.Failure, err
 	r.firstRequest.IgnoresAccesses = r.IgnoresAccesses
 	variation := metadataVariation{runChecker: func(request observer.Request) (runResult, error) { return r.runOnce(img, output, request) }}
 	getObservations := sync.OnceValue(func() *image.Observations { return image.NewObservations(img, output) })
-	variation.needsTrial = func(path string) bool { return r.needsTrial(getObservations(), variation.first.Run, path) }
+	variation.needsTrial = func(path string) bool {
+		return r.needsTrial(getObservations(), variation.first.Run, variation.hashSeenOutput(), path)
+	}
 	variation.inertReversals = r.inertReversals
 	variation.output = output
 	variation.omitsVariants = r.OmitsVariants

@@ -86,7 +86,15 @@ func (v *metadataVariation) varyMetadata(request observer.Request) (err error) {
 
 // hashReversal is equal for the runs that have the times of the same files, open the same ones, and have one output and status.
 func (v *metadataVariation) hashReversal() digest.Hash {
-	return digest.HashBytes(codec.MustMarshal([]any{v.first.TimedPaths, v.first.TimedAncestors, v.first.OpenedPaths, v.output, v.first.Status}))
+	return digest.HashBytes(codec.MustMarshal([]any{v.first.TimedPaths, v.first.TimedAncestors, v.first.OpenedPaths, v.hashSeenOutput(), v.first.Status}))
+}
+
+// hashSeenOutput returns the zero hash unless the first run has read the output.
+func (v *metadataVariation) hashSeenOutput() digest.Hash {
+	if !slices.Contains(v.first.Accesses, image.Access{Kind: image.OutputAccess}) {
+		return digest.Hash{}
+	}
+	return digest.HashBytes(v.output)
 }
 
 // confirmWidenedFailure repeats a failed run whose reads and writes were not observed, because one of them may have met an I/O error.
@@ -131,20 +139,21 @@ func (v *metadataVariation) runVariant(request observer.Request) (runResult, err
 
 // newestTrial identifies the runs in which one file is the newest. content is zero if the checker fails with the default times.
 type newestTrial struct {
-	path            string
-	content, output image.ObservationHash
-	status          int
+	path    string
+	content image.ObservationHash
+	output  digest.Hash
+	status  int
 }
 
 // needsTrial reports whether the file at filePath, which first has seen, must be the newest in one run. A pass may hide damage
 // to it, so it is tried once with each content and output unless an uncrashed state has that content. A failure may stem from another file
 // being the newest, so it is tried once with each status and output.
-func (r *Runner) needsTrial(observations *image.Observations, first observer.Run, filePath string) bool {
+func (r *Runner) needsTrial(observations *image.Observations, first observer.Run, output digest.Hash, filePath string) bool {
 	hasManyFiles := len(first.TimedPaths) > maxAlwaysNewestCount
 	if !first.MayUseTimes || hasManyFiles && r.isPython { // A Python checker reports its uses of times.
 		return false
 	}
-	trial := newestTrial{path: filePath, output: observations.HashAccess(image.Access{Kind: image.OutputAccess}), status: first.Status}
+	trial := newestTrial{path: filePath, output: output, status: first.Status}
 	if first.Status == 0 || hasManyFiles {
 		wholeFile := image.Access{Kind: image.ContentAccess, Path: filePath, Length: image.WholeLength}
 		trial.content = observations.HashAccess(wholeFile)
