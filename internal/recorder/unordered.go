@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -9,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +59,8 @@ type orderMonitor struct {
 	runningGoroutineCount atomic.Int64
 	isRunning             atomic.Bool
 	violation             atomic.Pointer[error]
+	// staleProfileCount is the number of goroutine profiles that had begun when the server last returned control.
+	staleProfileCount atomic.Int64
 }
 
 var monitorCount atomic.Int64
@@ -75,7 +77,10 @@ func (m *orderMonitor) runOrdered(function func()) {
 	defer pprof.SetGoroutineLabels(context.Background())
 	m.countGoroutines()
 	m.isRunning.Store(true)
-	defer m.isRunning.Store(false)
+	defer func() {
+		m.isRunning.Store(false)
+		m.staleProfileCount.Store(goroutineProfile.count.Load())
+	}()
 	callOrdered(function)
 }
 
@@ -119,12 +124,34 @@ func (m *orderMonitor) checkIdle() error {
 	return m.getViolation()
 }
 
+// goroutineProfile is the latest of the process. Concurrent recordings change the number of goroutines, so each of their
+// checks needs a profile, which stops all goroutines. The checks therefore share them.
+var goroutineProfile struct {
+	mutex sync.Mutex
+	// count is incremented before each profile, with mutex held.
+	count atomic.Int64
+	text  string
+}
+
+// getProfile returns a goroutine profile that lacks label only if the server has no goroutine. A server that had none
+// in a profile after its last call cannot have started one since.
+func (m *orderMonitor) getProfile(label string) string {
+	goroutineProfile.mutex.Lock()
+	defer goroutineProfile.mutex.Unlock()
+	if goroutineProfile.count.Load() == m.staleProfileCount.Load() || strings.Contains(goroutineProfile.text, label) {
+		goroutineProfile.count.Add(1)
+		var text strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&text, 1) // A Builder returns no error.
+		goroutineProfile.text = text.String()
+	}
+	return goroutineProfile.text
+}
+
 // findGoroutine returns the current line in the outermost function of a goroutine that the server has started.
 func (m *orderMonitor) findGoroutine() (site Site, isFound bool) {
-	var profile bytes.Buffer
-	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Buffer returns no error.
+	label := fmt.Sprintf("%q:%q", serverLabel, m.id)
 	// Each record is a line "COUNT @ ADDRESS...", innermost frame first, followed by a line of labels.
-	before, _, isFound := strings.Cut(profile.String(), fmt.Sprintf("%q:%q", serverLabel, m.id))
+	before, _, isFound := strings.Cut(m.getProfile(label), label)
 	if !isFound {
 		return Site{}, false
 	}

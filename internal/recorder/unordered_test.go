@@ -107,3 +107,20 @@ func TestDirectCallOfAnotherServerIsRefused(t *testing.T) {
 		t.Errorf("got %v, expected a refusal", err)
 	}
 }
+
+func TestProfileOfAnotherServerDoesNotHideALaterGoroutine(t *testing.T) {
+	first, second := newOrderMonitor(), newOrderMonitor()
+	first.runOrdered(func() {})
+	second.runOrdered(func() {})
+	if _, isFound := first.findGoroutine(); isFound {
+		t.Fatal("the first server has a goroutine")
+	}
+	profileCount := goroutineProfile.count.Load()
+	if _, isFound := second.findGoroutine(); isFound || goroutineProfile.count.Load() != profileCount {
+		t.Fatalf("isFound is %t after %d profiles, expected false after %d", isFound, goroutineProfile.count.Load(), profileCount)
+	}
+	second.runOrdered(func() { go func() { <-t.Context().Done() }() })
+	if _, isFound := second.findGoroutine(); !isFound {
+		t.Error("the goroutine of the second server is not found")
+	}
+}
