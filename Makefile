@@ -8,11 +8,11 @@ ARCHIVE = crashcut-$(VERSION)-linux-$(shell $(GO) env GOARCH)
 TEST = $(GO) test -count=1 -vet=off -timeout 30m $(TEST_FLAGS)
 # go test starts packages in the order of its arguments, so those that take longest are first.
 # The tests of ENGINE_PACKAGES only compute, and those of OTHER_PACKAGES also wait for processes and timers.
-ENGINE_PACKAGES = test/mutants test/schedules test/designs test/enginefaults stripefs test/differential internal/class/check internal/contract/lifecycle
+ENGINE_PACKAGES = test/mutants test/designs test/enginefaults stripefs test/differential internal/class/check internal/contract/lifecycle
 OTHER_PACKAGES = cmd/crashcut examples/programs internal/input/tracer cmd/stripefs \
-	$(filter-out test/fault $(ENGINE_PACKAGES),$(patsubst $(shell $(GO) list -m)/%,%,$(shell $(GO) list -e ./...)))
+	$(filter-out test/fault test/schedules $(ENGINE_PACKAGES),$(patsubst $(shell $(GO) list -m)/%,%,$(shell $(GO) list -e ./...)))
 
-.PHONY: build test test-all test-faults test-engines test-others test-cases test-missed-bugs test-fault-builds \
+.PHONY: build test test-all test-faults test-schedules test-engines test-others test-cases test-missed-bugs test-fault-builds \
 	test-upgrade test-rolling-upgrade test-upgrade-faults test-staged test-delays build-race race lint demo dist clean
 
 build:
@@ -21,12 +21,18 @@ build:
 # The fault scenarios run without another package, so that two cores suffice. The skipped one injects its faults in turn, which takes minutes.
 test:
 	$(TEST) -short -skip '^TestPromisesHoldUnderFaults$$' ./test/fault
-	$(TEST) -short $(addprefix ./,$(OTHER_PACKAGES) $(ENGINE_PACKAGES))
+	$(TEST) -short ./test/schedules $(addprefix ./,$(OTHER_PACKAGES) $(ENGINE_PACKAGES))
 
-test-all: test-faults test-engines test-others
+test-all: test-faults test-schedules test-engines test-others
 
 test-faults:
 	$(TEST) ./test/fault
+
+# Concurrent recordings in one process wait for its goroutine profiles, so each test has a process. The longest are listed last.
+test-schedules:
+	$(GO) test -c -vet=off -o bin/schedules.test ./test/schedules
+	cd test/schedules && ../../bin/schedules.test -test.list . | tac | \
+		xargs -P 8 -I {} ../../bin/schedules.test -test.run '^{}$$' -test.timeout 30m -test.cpu 3 -test.parallel 3
 
 test-engines:
 	$(TEST) $(addprefix ./,$(ENGINE_PACKAGES))

@@ -2,7 +2,7 @@
 DEBIAN_PACKAGES = strace sqlite3 git sed e2fsprogs xfsprogs btrfs-progs chromium iproute2 nftables patch
 
 STAGES = demo test test-faults test-staged test-upgrade-faults test-rolling-upgrade test-delays test-exclusive-cases test-parallel-cases \
-	test-examples test-engines test-others test-tracer race lint type-check
+	test-examples test-schedules test-engines test-others test-tracer race lint type-check
 SELECTED_STAGES = $(addprefix stage-,$(STAGES))
 
 .PHONY: stages compile install-debian install-science type-check test-tracer test-exclusive-cases test-parallel-cases test-examples
@@ -28,7 +28,7 @@ stage-test-parallel-cases: private SCHEDULE = 6 0 31
 stage-test-engines stage-lint stage-build-race: private SCHEDULE = 10 0 31
 
 # Concurrent go commands would each compile the same packages. demo compiles them as the cases do, and compile as all other tests.
-stage-test stage-test-faults stage-test-staged stage-test-delays stage-test-engines stage-test-others stage-test-tracer stage-lint: stage-compile
+stage-test stage-test-faults stage-test-staged stage-test-delays stage-test-schedules stage-test-engines stage-test-others stage-test-tracer stage-lint: stage-compile
 stage-test-upgrade-faults stage-test-rolling-upgrade stage-test-examples stage-test-parallel-cases stage-test-exclusive-cases: stage-compile stage-demo
 stage-test-others stage-test-tracer stage-race stage-test-parallel-cases stage-test-exclusive-cases: stage-install-debian
 stage-test-examples stage-test-tracer stage-test-parallel-cases stage-test-exclusive-cases: stage-install-science
@@ -39,7 +39,7 @@ stage-test-rolling-upgrade: $(filter stage-test,$(SELECTED_STAGES))
 stage-race: $(filter stage-test-tracer,$(SELECTED_STAGES))
 
 # With a thread per core in each of many processes, idle threads and garbage collectors spin. -cpu applies only to the test's own process.
-test-engines test-others test-tracer test-parallel-cases race: export GOMAXPROCS = 4
+test-schedules test-engines test-others test-tracer test-parallel-cases race: export GOMAXPROCS = 4
 test-engines: TEST_FLAGS = -p 4 -cpu 8 -parallel 12
 test-others: TEST_FLAGS = -p 4 -parallel 8
 test-others: OMITTED_PACKAGES = internal/input/tracer
