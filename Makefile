@@ -28,10 +28,10 @@ test-all: test-faults test-schedules test-engines test-others
 test-faults:
 	$(TEST) ./test/fault
 
-# Concurrent recordings in one process wait for its goroutine profiles, so each test has a process. The longest are listed last.
+# Concurrent recordings in one process wait for its goroutine profiles, so each test has a process.
 test-schedules:
 	$(GO) test -c -vet=off -o bin/schedules.test ./test/schedules
-	cd test/schedules && ../../bin/schedules.test -test.list . | tac | \
+	cd test/schedules && ../../bin/schedules.test -test.list . | \
 		xargs -P 8 -I {} ../../bin/schedules.test -test.run '^{}$$' -test.timeout 30m -test.cpu 3 -test.parallel 3
 
 test-engines:

@@ -17,13 +17,13 @@ stage-%:
 # with clusters or limits on latency has the highest priority on cores of its own. See journal/test-time.md.
 SCHEDULE = 8 0 31
 stage-compile stage-demo stage-install-debian stage-install-science: private SCHEDULE = 0 0 31
-stage-test-faults: private SCHEDULE = 0 0 7
-stage-test-staged: private SCHEDULE = 0 8 13
-stage-test-upgrade-faults: private SCHEDULE = 0 14 20
-stage-test-delays stage-test-exclusive-cases: private SCHEDULE = 0 21 25
-stage-test stage-test-rolling-upgrade: private SCHEDULE = 0 26 31
-# The tracer's reruns have timeouts, and the ranks of MPI programs spin while another one waits for a core.
-stage-test-tracer stage-test-examples: private SCHEDULE = 3 0 31
+stage-test-faults: private SCHEDULE = 0 0 11
+stage-test-staged: private SCHEDULE = 0 12 16
+stage-test-upgrade-faults stage-test-rolling-upgrade: private SCHEDULE = 0 17 22
+stage-test-delays stage-test-exclusive-cases: private SCHEDULE = 0 23 27
+stage-test: private SCHEDULE = 0 28 31
+# The tracer's reruns have timeouts, and the ranks of MPI programs spin while another one waits for a core. Three tests of schedules are long and serial.
+stage-test-tracer stage-test-examples stage-test-schedules: private SCHEDULE = 3 0 31
 stage-test-parallel-cases: private SCHEDULE = 6 0 31
 stage-test-engines stage-lint stage-build-race: private SCHEDULE = 10 0 31
 
@@ -35,7 +35,7 @@ stage-test-examples stage-test-tracer stage-test-parallel-cases stage-test-exclu
 stage-race: stage-build-race
 # These wait for cores, so only if the other stage is selected.
 stage-test-exclusive-cases: $(filter stage-test-delays,$(SELECTED_STAGES))
-stage-test-rolling-upgrade: $(filter stage-test,$(SELECTED_STAGES))
+stage-test-rolling-upgrade: $(filter stage-test-upgrade-faults,$(SELECTED_STAGES))
 stage-race: $(filter stage-test-tracer,$(SELECTED_STAGES))
 
 # With a thread per core in each of many processes, idle threads and garbage collectors spin. -cpu applies only to the test's own process.
