@@ -84,6 +84,9 @@ func (p Preparer) prepareJob(ctx context.Context, source Source) (Job, error) {
 	if prepared.Cost = int64(header.EventCount); !p.ReadsOnlyHeaders {
 		prepared.Cost = recording.EstimateCost(prepared.TracePath, header)
 	}
+	if header.IsHistory {
+		prepared.Cost += recording.EstimateDataCost(source.Size) // No event has the data yet.
+	}
 	prepared.Cost *= int64(header.ExecutionCount)
 	target := p.Recorder
 	if target.Path == "" || !header.IsHistory {

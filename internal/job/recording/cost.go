@@ -30,5 +30,8 @@ func measureCost(decoded *trace.Trace) int64 {
 	for index := range decoded.Events {
 		byteCount += int64(len(decoded.Events[index].Data))
 	}
-	return int64(len(decoded.Events)) + pageCost*byteCount/trace.PageSize
+	return int64(len(decoded.Events)) + EstimateDataCost(byteCount)
 }
+
+// EstimateDataCost returns the part of the cost of an execution that is due to its written bytes.
+func EstimateDataCost(byteCount int64) int64 { return pageCost * byteCount / trace.PageSize }
