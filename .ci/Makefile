@@ -14,7 +14,7 @@ stage-%:
 	@.ci/run-stage $* $(SCHEDULE)
 
 # A schedule is a niceness and a range of 32 cores. All stages share the machine, so that none leaves cores idle, but a stage
-# with clusters or limits on latency has the highest priority on cores of its own. See journal/test-time.md.
+# with clusters or limits on latency has the highest priority on cores of its own. See journal/ci-time.md.
 SCHEDULE = 8 0 31
 stage-compile stage-demo stage-install-debian stage-install-science: private SCHEDULE = 0 0 31
 stage-test-faults: private SCHEDULE = 0 0 11

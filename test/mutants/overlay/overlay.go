@@ -159,7 +159,7 @@ func Build(ctx context.Context, mainPackage string, edits []Edit, outputPath str
 	return buildSources(ctx, moduleRoot, mainPackage, sources, outputPath)
 }
 
-// quickBuildFlags halve the time of a build; see journal/test-time.md. Call sites need no debug information. Every edit
+// quickBuildFlags halve the time of a build; see journal/ci-time.md. Call sites need no debug information. Every edit
 // of stripefs recompiles its importers, which take most of that time if calls are inlined.
 var quickBuildFlags = []string{
 	"-ldflags=-s -w", "-toolexec=env GOGC=off GOMEMLIMIT=1GiB",
