@@ -26,8 +26,6 @@ const (
 	minPollInterval = 2 * time.Millisecond
 )
 
-var claimValue = []byte{1}
-
 // Run is what a program has read, and what it has produced from that.
 type Run[Value any] struct {
 	Accesses []image.Access
@@ -74,30 +72,32 @@ func (t *Trie[Value]) NewCursor(observations *image.Observations) *Cursor[Value]
 // FindRun returns a run whose accesses have the same results in the image, or nil. The caller must not modify it.
 func (c *Cursor[Value]) FindRun(ctx context.Context) *Run[Value] { return c.findRunOrStore(ctx, nil) }
 
-// AwaitRun is FindRun, but after a miss it claims the run. If another process has claimed it, it first waits up to timeout for that.
+// AwaitRun is FindRun, but after a miss it claims the run. If another process has claimed it, it first waits for that, until the
+// call or the claim is older than timeout. The owner of an old claim may have been killed.
 func (c *Cursor[Value]) AwaitRun(ctx context.Context, timeout time.Duration) *Run[Value] {
 	start := time.Now()
-	var claimedKey digest.Hash
 	for {
 		if match := c.FindRun(ctx); match != nil {
 			return match
 		}
-		if c.key != claimedKey && c.claimKey(ctx) {
-			return nil
-		}
-		claimedKey = c.key
+		claimTime, isClaimed := c.claimKey(ctx)
 		elapsed := time.Since(start)
-		if elapsed >= timeout || ctx.Err() != nil {
+		if !isClaimed || max(elapsed, time.Since(claimTime)) >= timeout || ctx.Err() != nil {
 			return nil
 		}
 		time.Sleep(max(elapsed/8, minPollInterval))
 	}
 }
 
-// claimKey reports whether no earlier request has claimed c.key.
-func (c *Cursor[Value]) claimKey(ctx context.Context) bool {
-	claimKey := digest.HashBytes(slices.Concat([]byte("claim"), c.key[:]))
-	return c.trie.table.Exchange(ctx, job.TableRequest{Keys: []digest.Hash{claimKey}, DefaultValue: claimValue})[0] == nil
+// claimKey claims c.key, unless it returns the time of an earlier claim. A wrong clock only causes a repeated run or a wait.
+func (c *Cursor[Value]) claimKey(ctx context.Context) (claimTime time.Time, isClaimed bool) {
+	request := job.TableRequest{
+		Keys:         []digest.Hash{digest.HashBytes(slices.Concat([]byte("claim"), c.key[:]))},
+		DefaultValue: codec.MustMarshal(time.Now().UnixNano()),
+	}
+	var nanoseconds int64
+	err := codec.Unmarshal(c.trie.table.Exchange(ctx, request)[0], &nanoseconds)
+	return time.Unix(0, nanoseconds), err == nil
 }
 
 // StoreRun adds a run on the image. It replaces no entry, and retains run.
