@@ -101,8 +101,8 @@ type object struct {
 	readProbes []readProbe
 	// isBoundaryProbe selects the file for checkBoundaryReads.
 	isBoundaryProbe bool
-	// listing is zero unless checkListing reads the directory.
-	listing listingProbe
+	// listings holds the syncedListing and the peakListing of a directory. checkListing reads those that are not zero.
+	listings [2]listingProbe
 }
 
 // parent holds the condition under which an object has had a durable entry in directory.

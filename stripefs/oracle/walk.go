@@ -49,8 +49,10 @@ func (h *history) buildContractPhases() []task.Phase {
 	}
 	keys = slices.Concat(keys, existenceKeys)
 	for _, target := range h.objectList {
-		if target.listing.nameCount > 0 {
-			keys = append(keys, encodeKey(listingTask, "", int64(target.index)))
+		for kind, probe := range target.listings {
+			if probe.nameCount > 0 && (kind == syncedListing || probe.nameCount > target.listings[syncedListing].nameCount) {
+				keys = append(keys, encodeKey(listingTask, "", int64(target.index), int64(kind)))
+			}
 		}
 	}
 	run := func(context task.Context, key string) error {
@@ -127,7 +129,7 @@ func (j judge) runTask(key decodedKey) error {
 		return j.checkAbsentEntry(j.locations[key.numbers[0]])
 	case listingTask:
 		directory := j.objectList[key.numbers[0]]
-		return wrapError(j.checkListing(directory), damageUnreadable, directory.path)
+		return wrapError(j.checkListing(directory, key.numbers[1]), damageUnreadable, directory.path)
 	case existenceTask:
 		return j.checkExistence(j.objectList[key.numbers[0]])
 	}

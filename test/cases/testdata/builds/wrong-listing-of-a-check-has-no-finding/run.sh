@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bug: A wrong listing that only the check makes has no finding
 # requires: go patch
-# known-bug
 # Exit status: 1 while the bug shows, 0 if the product is right, 2 if the set-up or a control fails.
 case_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d) || exit 2
