@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -93,11 +92,7 @@ func TestStripefsUnderTheTracerAgreesWithTheSDK(t *testing.T) {
 	tracePath, expected := filepath.Join(t.TempDir(), "traced.trace"), []string{"order write rename"}
 	runCommand(t, 0, "stripefs/record.sh", workload, tracePath)
 	traced, recorded := checkInput(t, expected, "--run-budget", "200000", tracePath), checkInput(t, expected, workload)
-	// Only `stripefs serve` counts a rename, on one metadata server and then on the other. Each count changes the name of the
-	// revision, its attribute on three directories, the boot record and the counters, in order.
-	const statesPerRename = 1 + 2*6
-	expectedFailedCount := statesPerRename * testutil.RequireValue(strconv.Atoi(recorded.States.Failed.String()))(t)
-	if len(traced.Findings) != len(recorded.Findings) || traced.States.Failed.String() != strconv.Itoa(expectedFailedCount) {
+	if len(traced.Findings) != len(recorded.Findings) || traced.States.Failed.String() != recorded.States.Failed.String() {
 		t.Fatalf("the tracer gives %+v, and the SDK %+v", traced.Summary, recorded.Summary)
 	}
 	// The number of a server depends on the file's ID, which a restart of the servers changes.

@@ -17,7 +17,8 @@ cat "$cluster" - >checker.sh <<END
 grep -q started "\$2" || exit 0
 hash stripefs || exit 127
 export GOMAXPROCS=1
-stripefs recover "\$1" || exit 3
+# An image is a copy of servers that were not stopped.
+stripefs recover --accept-earlier-copy "\$1" || exit 3
 echo $(base64 -w 0 "$workload") | base64 -d >"\$1/workload.star"
 run_on_cluster "\$1" "\$1/workload.star" 'check(io)'
 END
