@@ -92,7 +92,7 @@ func (h *history) buildScriptScenario(
 	return oracle, task.Scenario{
 		Name: workload.RestartName, Layer: task.Application, Run: buildRun(record.RestartPlacement{}), KeepsFirstCut: true,
 		ListPlacements: func(recorded *trace.Trace) (runs []func(task.Restart) (*trace.Trace, error)) {
-			for _, placement := range record.ListRestartPlacements(stripefs.GetPlacement(), recorded, h.trace.Execution.Index == 0) {
+			for _, placement := range record.ListRestartPlacements(stripefs.GetPlacement(), recorded, true) {
 				runs = append(runs, buildRun(placement))
 			}
 			return runs

@@ -31,6 +31,7 @@ def run(io, rank):
     else:
         write_file(io, "/archive/index")
 def restart(io):
+    io.syncfs()
     if io.exists("/dirty") and %s:
         io.unlink("/dirty")
         write_file(io, "/index")

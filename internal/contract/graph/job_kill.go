@@ -14,7 +14,8 @@ import (
 // changes of all returned calls, and a later power loss, which keeps only the changes that the crash has.
 type JobKill struct {
 	graph *Graph
-	// visible has the history in which the node of each change is the return of its call.
+	// visible has the history in which the node of each change is the beginning of its call. In a cut that is no kill, a crash
+	// then still keeps only visible changes, which spares the evaluation impossible states.
 	visible *Graph
 	// The keys of these maps are what has been read through OpenFileSystem.
 	readEntries map[entryKey]bool
@@ -28,7 +29,7 @@ func (g *Graph) NewJobKill() *JobKill {
 	h, _ := newHistory(g.history.recorded, calls, g.history.guarantees)
 	for _, current := range h.changingCalls {
 		for index := 0; index < len(current.changes) && !current.isSetup(); index++ {
-			current.changes[index].node = g.GetEventNode(g.Trace.Calls[current.index].End)
+			current.changes[index].node = g.GetEventNode(g.Trace.Calls[current.index].Begin)
 		}
 	}
 	for _, f := range h.files {
@@ -98,7 +99,7 @@ type VolatileChange struct {
 	Object fsview.Node
 	// Entries are those of a Name. A rename has two, the destination first. A removal has the zero Node.
 	Entries []Entry
-	// IsLost means that the call has returned before the kill, and that the power loss undoes a part of its changes.
+	// IsLost means that the call precedes the kill, and that the power loss undoes a part of its changes.
 	IsLost guard.Guard
 	// WasRead means that a read through OpenFileSystem may have depended on the changes.
 	WasRead bool
@@ -126,7 +127,7 @@ func (k *JobKill) ListVolatileChanges() (changes []VolatileChange) {
 				continue
 			}
 			added := VolatileChange{Kind: Kind(kind), Object: files.getNode(current.FileID)} //nolint:gosec // kind is below Tail.
-			added.IsLost = table.And(k.testReturned(current), table.Or(alternatives...))
+			added.IsLost = table.And(k.testBegun(current), table.Or(alternatives...))
 			added.WasRead = added.Kind != Name && k.readObjects[current.FileID]
 			for index, key := range current.listEntryKeys() {
 				entry := Entry{Directory: files.getNode(key.directoryID), Name: key.name}
@@ -153,8 +154,8 @@ func (c *call) listEntryKeys() []entryKey {
 	return []entryKey{c.getSource()}
 }
 
-func (k *JobKill) testReturned(c *call) guard.Guard {
-	return k.graph.Table.NewLiteral(k.graph.GetEventNode(k.graph.Trace.Calls[c.index].End))
+func (k *JobKill) testBegun(c *call) guard.Guard {
+	return k.graph.Table.NewLiteral(k.graph.GetEventNode(k.graph.Trace.Calls[c.index].Begin))
 }
 
 // TestBetweenCalls returns the cuts in which no call that changes something is in progress. Only those are kills.
@@ -163,8 +164,8 @@ func (k *JobKill) TestBetweenCalls() guard.Guard {
 	var conditions []guard.Guard
 	for _, current := range g.history.changingCalls {
 		if !current.isSetup() {
-			hasBegun := g.Table.NewLiteral(g.GetEventNode(g.Trace.Calls[current.index].Begin))
-			conditions = append(conditions, g.Table.Or(hasBegun.Not(), k.testReturned(current)))
+			hasReturned := g.Table.NewLiteral(g.GetEventNode(g.Trace.Calls[current.index].End))
+			conditions = append(conditions, g.Table.Or(k.testBegun(current).Not(), hasReturned))
 		}
 	}
 	return g.Table.And(conditions...)
@@ -180,7 +181,7 @@ func (k *JobKill) NewWriteBack() func(guard.Guard) guard.Guard {
 	}
 	return k.graph.Table.NewSubstitution(func(node persistence.Node) guard.Guard {
 		if owners[node] != nil {
-			return k.testReturned(owners[node])
+			return k.testBegun(owners[node])
 		}
 		return k.graph.Table.NewLiteral(node)
 	})

@@ -1,4 +1,4 @@
-# Insertions: 1. Only a second crash fails.
+# Insertions: 2. Only a second crash fails, and with its sync a kill of the job alone still does.
 def get_state(io, version):
     return io.pattern(version, 8192)
 

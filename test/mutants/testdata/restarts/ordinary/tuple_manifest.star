@@ -12,6 +12,7 @@ def list_parts(io):
     return tuple([name for name in io.list_dir("/parts") if not name.endswith(".tmp")])
 
 def restart(io):
+    io.syncfs()
     if not io.exists("/manifest"):
         parts = list_parts(io)
         replace_file(io, "/manifest", json.encode({"count": len(parts), "parts": parts}), not bug)
