@@ -10,7 +10,8 @@ trace, and missed a variable that matters on other states. `OMP_NUM_THREADS=1` r
 | detect the use of a variable | a shell and Python copy all of them at their start |
 | only declared ones, as for Go programs | a forgotten one is a silent false pass |
 | store the values in the trace | traces and witnesses are passed around, and would hold secrets |
-| **those of the command that runs the job** | chosen. The price is that `submit` sends them to the cluster, apart from a closed list of credentials |
+| `submit` sends all, apart from a list of credentials | built in ff7f1e93, and replaced. That list is a guess, a leak cannot be undone, and the ID of a CI job makes each repeated submission another job |
+| **all on the user's machine; on a cluster, those that the checker's file names and those of `--variable`** | chosen. A variable that only a library reads remains a false pass of `submit` |
 
 A variable that is set only for `trace` would now be dropped silently. So the trace keeps the names that a script mentions, and a job without one is refused. That rule reads
 the script's text, but can only refuse. The sandbox's init process runs before the confinement, so a submitter's variables reach it under a prefix: `LD_PRELOAD` would otherwise escape.

@@ -32,7 +32,9 @@ func TestCheckerRunsOnlyWithTheSoftwareOfItsSubmitter(t *testing.T) {
 
 	w.environment = append(w.environment, "LEVEL=strict")
 	w.runCommand(1, "check", "job.trace")
-	w.runCommand(1, append(submit, "--environment", "new")...)
+	w.runCommand(0, append(submit, "--environment", "new")...) // Only the reader names the variable, so it stays here.
+	w.requireText(w.runCommand(1, append(submit, "--environment", "new", "--variable", "LEVEL")...).stdout, "checker gets: LEVEL")
+	w.requireText(w.runCommand(2, append(submit, "--variable", "UNSET_LEVEL")...).stderr, "UNSET_LEVEL")
 	w.requireText(w.runCommand(3, submit...).stdout, "differ from the submitter's", "--environment DIR")
 	w.runCommand(0, append(submit, "--unpinned")...)
 	w.requireText(w.runCommand(2, append(submit, "--environment", "cluster")...).stderr, "conda-meta or pyvenv.cfg")

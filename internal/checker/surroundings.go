@@ -105,8 +105,7 @@ func (r *Runner) installSurroundings() error {
 	for _, entry := range invocation.DecodeList(encoded) {
 		name := strings.TrimLeft(entry, variablePrefix+formerVariablePrefix)
 		if name != entry && !hasVariable(r.variables, name) {
-			const format = "%w: it needs the variable %s, which was set at the time of the trace; " +
-				"export it for this command too, or set it in the checker if it looks like a credential"
+			const format = "%w: it needs the variable %s, which was set at the time of the trace; export it for this command too"
 			return fmt.Errorf(format, job.ErrMissingProgram, name)
 		}
 	}

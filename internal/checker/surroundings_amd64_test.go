@@ -3,6 +3,7 @@ package checker
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -118,10 +119,10 @@ func startWithVariables(t *testing.T, program string, limits sandbox.Limits, var
 func TestCheckerHasTheVariablesOfItsSubmitter(t *testing.T) {
 	t.Setenv("OMP_NUM_THREADS", "")
 	os.Unsetenv("OMP_NUM_THREADS")
-	for name, value := range map[string]string{"LEVEL": "own", "LANG": "C", "API_TOKEN": "secret", "MIRROR": "https://user:secret@host"} {
+	for name, value := range map[string]string{"LEVEL": "own", "LANG": "C", "CRASHCUT_CONFIG": "client.json"} {
 		t.Setenv(name, value)
 	}
-	const program = shell + `echo "$LEVEL,$LANG,$OMP_NUM_THREADS$API_TOKEN$MIRROR"; exit 1`
+	const program = shell + `echo "$LEVEL,$LANG,$OMP_NUM_THREADS$CRASHCUT_CONFIG"; exit 1`
 	worker := sandbox.Limits{MemoryBytes: 1 << 30, ScratchBytes: 1 << 30}
 	for expected, runner := range map[string]*Runner{
 		"own,C,":             startWithVariables(t, program, sandbox.NewLocalLimits(nil), nil),
@@ -131,5 +132,13 @@ func TestCheckerHasTheVariablesOfItsSubmitter(t *testing.T) {
 		if failure := testutil.RequireValue(runner.Run(runner.Reference.BuildFiles(nil), nil))(t); failure.Message != expected {
 			t.Errorf("the checker prints %q, expected %q", failure.Message, expected)
 		}
+	}
+}
+
+func TestOnlyNamedVariablesAreSelected(t *testing.T) {
+	variables := []string{"ADDED=1", "AR=2", "LEVEL=3", "MODE=4", "TOKEN=5"}
+	actual := SelectNamedVariables([]byte("MODE RESTART $LEVELS $MY_TOKEN ${LEVEL}"), variables, []string{"ADDED"})
+	if expected := []string{"ADDED=1", "LEVEL=3", "MODE=4"}; !slices.Equal(actual, expected) {
+		t.Errorf("the variables are %q, expected %q", actual, expected)
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -9,6 +10,7 @@ import (
 
 	"lakemoor.example/crashcut/internal/base/codec"
 	"lakemoor.example/crashcut/internal/base/digest"
+	"lakemoor.example/crashcut/internal/checker"
 	"lakemoor.example/crashcut/internal/cluster/submit"
 	"lakemoor.example/crashcut/internal/job/sandbox"
 	"lakemoor.example/crashcut/internal/job/software"
@@ -17,8 +19,9 @@ import (
 
 // environmentFlags select the software with which workers run the checkers of a submission.
 type environmentFlags struct {
-	directory  string
-	isUnpinned bool
+	directory     string
+	isUnpinned    bool
+	variableNames []string
 
 	// The first job with a checker sets the other fields.
 	once        sync.Once
@@ -31,10 +34,19 @@ type environmentFlags struct {
 func (f *environmentFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "environment", "", "send the conda or virtual environment in `DIR` to the workers, for checkers")
 	cobra.CheckErr(command.MarkFlagDirname("environment"))
+	command.Flags().StringArrayVar(&f.variableNames, "variable", nil, "send the variable `NAME` to checkers, besides those that they name (repeatable)")
 	command.Flags().BoolVar(&f.isUnpinned, "unpinned", false, "let checkers run with other versions of their programs than this machine has")
 }
 
 func (f *environmentFlags) validateFlags() (err error) {
+	for _, name := range f.variableNames {
+		if sandbox.IsOwnVariable(name) {
+			return fmt.Errorf("--variable %s: the sandbox sets or removes that variable; set it in the checker", name)
+		}
+		if _, isSet := os.LookupEnv(name); !isSet {
+			return fmt.Errorf("--variable %q: expected the name of a variable that is set", name)
+		}
+	}
 	if f.directory == "" {
 		return nil
 	}
@@ -70,7 +82,9 @@ func (f *environmentFlags) addEnvironment(j *submit.Job, scratchDirectory string
 	if f.once.Do(func() { f.prepareSoftware(scratchDirectory) }); f.err != nil {
 		return f.err
 	}
-	description := software.Description{Variables: sandbox.ListUserVariables(), Directory: f.directory}
+	// The other variables may be secrets, and differ between two equal submissions.
+	variables := checker.SelectNamedVariables(recorded.Checker, sandbox.ListUserVariables(), f.variableNames)
+	description := software.Description{Variables: variables, Directory: f.directory}
 	if !f.isUnpinned {
 		if err := description.AddPins(recorded.Checker, f.searchPath); err != nil {
 			return err

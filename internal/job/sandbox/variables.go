@@ -12,22 +12,16 @@ import (
 // confinement, so it must not get a variable such as LD_PRELOAD from a submitter.
 const programVariablePrefix = "CRASHCUT_PROGRAM_"
 
-var (
-	// ownVariablePattern matches the variables that describe the sandbox, or the session and the private directories that it replaces.
-	ownVariablePattern = regexp.MustCompile(`^(` + strings.Join(searchPathVariables, "|") +
-		`|HOME|TMPDIR|TMP|TEMP|PWD|OLDPWD|SHLVL|_|GOMAXPROCS|GOMEMLIMIT|PYTHONDONTWRITEBYTECODE|LSAN_OPTIONS|(CRASHCUT|XDG|SSH)_[^=]*)=`)
-	// credentialPattern matches those that stay with the user: by their name, or by a URL with a user's name.
-	credentialPattern = regexp.MustCompile(`(?is)^[^=]*(TOKEN|SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|AUTH|COOKIE|(API|ACCESS|PRIVATE)_?KEY|_KEY=)|://[^/]*@`)
-)
+// ownVariablePattern matches the variables that describe the sandbox, or the session and the private directories that it replaces.
+var ownVariablePattern = regexp.MustCompile(`^(` + strings.Join(searchPathVariables, "|") +
+	`|HOME|TMPDIR|TMP|TEMP|PWD|OLDPWD|SHLVL|_|GOMAXPROCS|GOMEMLIMIT|PYTHONDONTWRITEBYTECODE|LSAN_OPTIONS|(CRASHCUT|XDG|SSH)_[^=]*)=`)
 
 // IsOwnVariable reports whether a checker has the sandbox's value of the variable name, or none, whatever the user has set.
 func IsOwnVariable(name string) bool { return ownVariablePattern.MatchString(name + "=") }
 
-// ListUserVariables returns the sorted variables of this process that a checker gets, as NAME=VALUE.
+// ListUserVariables returns the sorted variables of this process that a checker on this machine gets, as NAME=VALUE.
 func ListUserVariables() []string {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(os.Environ())), func(variable string) bool {
-		return ownVariablePattern.MatchString(variable) || credentialPattern.MatchString(variable)
-	})
+	return slices.DeleteFunc(slices.Sorted(slices.Values(os.Environ())), ownVariablePattern.MatchString)
 }
 
 // ListCheckerVariables returns the variables of the user whose checker l starts.

@@ -24,7 +24,7 @@ import (
 
 // Description is the content of the blob job.Spec.Environment.
 type Description struct {
-	// Variables is the submitter's result of sandbox.ListUserVariables.
+	// Variables are those that the submitter has sent, as NAME=VALUE.
 	Variables []string
 	// Pins has the fingerprint of each program, by its absolute path or by its name on PATH.
 	Pins map[string]digest.Hash

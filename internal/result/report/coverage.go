@@ -27,6 +27,8 @@ const (
 	HidingFindings CoverageKind = "hiding_findings"
 	// CheckerFiles lists in Items, as NAME@HASH, the files other than installed software that a checker program has opened or looked up.
 	CheckerFiles CoverageKind = "checker_files"
+	// CheckerVariables lists in Items the names of the variables that submit has sent, or for a local job would send.
+	CheckerVariables CoverageKind = "checker_variables"
 	// DeclaredFiles lists in Items the flags, such as --checksummed, on which the verdict rests. Count is the states that have tested them.
 	DeclaredFiles CoverageKind = "declared_files"
 	// SuggestedDeclaration lists in Items such flags for the files that have kept a job from its verdict.
