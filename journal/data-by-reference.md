@@ -28,12 +28,13 @@ This is a profile of 72 jobs of the night 72001, before any change. No function 
 | the oracle's copies of expected data | 6 | | comparing and hashing | 5 |
 | graphs, images, guards and other small objects | most of the rest | | background collector | 4 |
 
-The wrong guess was that the copies are most of what grows with the bytes. More of it is the work per sector: each sector runs through
-the client, the solver's tables and several graphs.
+The wrong guess was that the copies are most of what grows with the bytes. Removing a quarter of the allocation saved 6% of the time.
+Each sector still runs through the client, the solver's tables and several graphs.
 
 ## Changes
 
 Shares are of that profile, or of the named job. A share is what the replaced code cost, and so bounds the gain.
+The first two rows are separate runs under the profiler, and each includes the other's change.
 
 | change | share or gain |
 |---|---|
@@ -41,7 +42,7 @@ Shares are of that profile, or of the named job. A share is what the replaced co
 | disks in memory and signatures locate bytes in a pattern that is still in memory (`pattern.CloneBytes`, `HashBytes`); reads that are only compared reuse their memory | 72001-030: 90 → 63 core-seconds |
 | both, on 38 jobs of the night 72002 | 134 → 132 core-seconds |
 | servers that end together receive their requests in one `payload.Arena` | 3 jobs that write much: 158 → 146 core-seconds; 23 others: 94 → 96 |
-| expected data is a `payload.Overlay` of the writes | 2.5% of the bytes |
+| expected data is a `payload.Overlay` of the writes | 3% of the bytes |
 | production envelopes carry a write as pieces, and are decoded in place | 4% of the bytes |
 | the site of a disk call is cached by return addresses, on amd64 | 1.4% of the time |
 | the handlers of a process share the search for real clocks | 0.9 to 1.7% of the time |
