@@ -21,7 +21,8 @@ check_program() {
 }
 check_program 'printf new >data/f' wait || finish_test 2 "CONTROL: the program with wait does not pass"
 check_program '{ sleep 1; printf new; } >data/f' :
-[ $? = 1 ] || finish_test 2 "CONTROL: the program whose write is delayed by hand does not fail"
+[ $? = 5 ] && grep -q 'rejects the files .* without a crash' check.log ||
+	finish_test 2 "CONTROL: the program whose write is delayed by hand does not fail"
 check_program 'printf new >data/f' :
 [ $? = 1 ] && finish_test 0 "OK: the missing wait is found"
 finish_test 1 "BUG: the program without wait gets: $(head -1 check.log)"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An optional import must not remove the verdict of a program whose uncrashed run is damaged too.
+# An optional import must not be blamed for the failure of a program whose uncrashed run is damaged too.
 # requires: python3
 work_directory=$(mktemp -d) && cd "$work_directory" || exit 2
 trap 'rm -rf "$work_directory"' EXIT
@@ -18,9 +18,9 @@ sed s/absent_progress_bar/json/ check.py >control.py && chmod +x check.py contro
 check_job() {
 	rm -rf data && mkdir data && printf 'old value' >data/file || exit 2
 	crashcut trace --server disk=data --checker "$1" --output job.trace -- sh -c 'printf new 1<>data/file' || exit 2
-	crashcut check --quiet job.trace
+	crashcut check --quiet job.trace >output
+	cat output
+	grep -q 'rejects the files .* without a crash' output
 }
-check_job control.py
-[ $? = 1 ] || exit 2
+check_job control.py || exit 2
 check_job check.py
-case $? in 1) exit 0 ;; 5) exit 1 ;; *) exit 2 ;; esac
