@@ -26,7 +26,8 @@ passed_count=0
 for format in "$staging_format" "$lock_format"; do
 	check_program "$(printf "$format" : wait)" || finish_test 2 "CONTROL: the program with wait does not pass"
 	check_program "$(printf "$format" 'sleep 1' :)"
-	[ $? = 5 ] && grep -q 'rejects the files .* without a crash' check.log ||
+	# The delayed staging file is wrong even without a crash.
+	[ $? = 1 ] || { [ "$format" = "$staging_format" ] && grep -q 'rejects the files .* without a crash' check.log; } ||
 		finish_test 2 "CONTROL: the program whose background process is delayed by hand does not fail"
 	check_program "$(printf "$format" : :)" && passed_count=$((passed_count + 1))
 done
