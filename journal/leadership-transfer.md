@@ -23,3 +23,10 @@ Three checks were near the goal of 5 s, so two are used. `TestSimulationWithLead
 
 Raft drops proposals until the successor has the whole log, and the choice ignored its lag. A successor must now hold what the leader had
 applied at the previous check, half a second earlier.
+
+## A slow leader
+
+A leader that ran for 20 ms of each 400 ms sent its heartbeats in time, stayed, and doubled the time of a batch. Each follower now probes all peers four times per second,
+and complains if the leader's median over nine probes is at least 50 ms and ten times that of another follower. The leader hands over on the complaints of a majority, unless it uses
+half a core: a successor would be as busy. With that fault it was replaced after 2.1 and 2.5 s. A coordinator does so once per minute, in case the load follows the leader; the same
+fault 14 s after its previous transfer lasted 8 s, until an election. A processor that is slow but fully used is not detected.

@@ -61,7 +61,7 @@ off went from 7.7 to 8.6 s. It was not kept.
 
 ## Not measured
 
-Locality (a window of 32 jobs) and straggler duplicates (after 15 s, on at most half of the idle workers) have tests of
+Locality (a window of 32 jobs) and [straggler duplicates](stragglers.md) have tests of
 their behavior, but their constants have not been tuned on real nights. `local_grants_total` and
 `duplicate_grants_total` show their effect.
 
