@@ -1,5 +1,5 @@
 # A snapshot is installed in two phases: the live files move to a backup, and then the new files move in. The restart completes that.
-# Fix: a marker file records that the first phase is complete.
+# Fix: a marker file records that the first phase is complete, and the restart syncs what a killed job has left.
 load("lib/files.star", "remove_directory", "write_file")
 
 file_sizes = {"schema": 6000, "dictionary": 65536, "bucket.0": 262144, "bucket.1": 262144, "index.0": 131072}

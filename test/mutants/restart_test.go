@@ -24,7 +24,7 @@ func TestRestartFunctionRunsBeforeCheck(t *testing.T) {
 	failing := strings.Replace(source, `if not io.exists("/journal"):`, "if False:", 1)
 	if found := runCheck(t, exitFailed, writeWorkload(t, failing))[0].Findings[0]; !strings.Contains(
 		found.Message,
-		"workload.star:26: unlink /journal",
+		"workload.star:27: unlink /journal",
 	) {
 		t.Errorf("the message is %q, expected the line of restart that fails", found.Message)
 	}
@@ -35,7 +35,7 @@ func TestSecondCrashInterruptsRestartFunction(t *testing.T) {
 	unsynced := strings.Replace(readFile(t, journalExample), "io.fsync(state)", "pass", 1)
 	found := requireOneFinding(t, writeWorkload(t, unsynced))
 	first, second := found.Orderings[0].First.Source, found.Orderings[0].Second.Source
-	if found.Layer != "application" || found.Crash.Restart.Crash == nil || first != "workload.star:24" || second != "workload.star:26" {
+	if found.Layer != "application" || found.Crash.Restart.Crash == nil || first != "workload.star:25" || second != "workload.star:27" {
 		t.Errorf("the finding is %+v, expected a second crash that keeps the unlink of restart and loses its write", found)
 	}
 }

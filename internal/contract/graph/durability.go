@@ -120,13 +120,14 @@ func (h *history) assignGroups() {
 			continue
 		}
 		index.addSync(everyCallID, c)
-		if c.Name == "syncfs" {
+		switch {
+		case c.Name == "syncfs":
 			index.addSync(everyObjectID, c)
-		} else if c.isSync() {
+		case c.isSync():
 			index.addSync(c.FileID, c)
-		} else if c.Name == "sync_range" {
+		case c.Name == "sync_range":
 			rangeSyncs[c.FileID] = append(rangeSyncs[c.FileID], c)
-		} else if h.isSyncedRename(c) {
+		case h.isSyncedRename(c):
 			for _, id := range c.listSyncedIDs() {
 				index.addSync(id, c)
 			}
