@@ -125,7 +125,9 @@ func (s *share) selectExpeditedJob(now time.Duration) *activeJob {
 	if count := slices.IndexFunc(candidates, func(active *activeJob) bool { return active.hasLongUnits }); count > 0 {
 		candidates = candidates[:count]
 	}
-	starved := slices.MinFunc(candidates, func(a, b *activeJob) int { return cmp.Compare(a.servedAt, b.servedAt) })
+	starved := slices.MinFunc(candidates, func(a, b *activeJob) int { // The order of candidates changes when a job's root reveals its cost.
+		return cmp.Or(cmp.Compare(a.servedAt, b.servedAt), cmp.Compare(b.starvedGrantCount, a.starvedGrantCount))
+	})
 	if now-starved.servedAt >= starvationTimeout {
 		return starved
 	}
