@@ -43,3 +43,7 @@ loss bound the exponent of each kill's class, and the sum of those powers is the
 
 A broken Zarr append of over 30 MB had no failure after 63 probes by kind, and only the audit's samples found its bug. The probes of the widest class were added for that.
 The explanation of a broken netCDF append of 60 MB took most of its 160 core-seconds, in formulas of 14,000 nodes, so a sample now explains a bounded number of nodes.
+
+## Result
+A new seed gave 16 programs of 8 kinds, each in both forms, with 0.1 to 17 MB and 2 reruns. With both declarations, all 8 correct ones passed and all 8 bugs were found. `check` took
+12.7 core-seconds on average: 6.4 for a correct program, and 18.9 for a broken one. That includes the changes to the runs of checkers, and the file system's layer.
