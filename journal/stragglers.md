@@ -50,3 +50,4 @@ grant is not built, so a chain of short units has one commit for each.
 ## A backlog
 
 After a minute each waiting job counted as starved, and got one unit in turn, so that none ended. A starved job now keeps its precedence for 256 units.
+That alone gave 60 jobs in an early 30 s and 13 in a late one, because a root changes its job's cost, and another job then won the tie. With ties going to the job that has begun, they are 86 and 84.
