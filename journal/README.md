@@ -37,6 +37,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Confirming the failures of the contract graph](confirmation.md)
 - [Latent findings](latent-findings.md)
 - [Restarts by groups of ranks](rank-groups.md)
+- [A restart after a kill of the job alone](job-kill.md)
 
 ## Schedules
 
@@ -44,6 +45,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Races that no rank observes](unobserved-races.md)
 - [Which errors a timeout excuses](awaits.md)
 - [Several executions in one job](executions.md)
+- [Declared intent in place of guesses](declared-intent.md)
 
 ## stripefs, its oracle and faults
 
@@ -62,6 +64,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Bugs written without sight of the fault search](blind-fault-bugs.md)
 - [Mirrors and lost servers](redundancy.md)
 - [Suites](suites.md)
+- [Refusing the copies of running stripefs servers](stripefs-running-copies.md)
 
 ## Traced programs and checkers
 
@@ -73,6 +76,11 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Bytes that a checker reads but does not use](unused-reads.md)
 - [Recording a Go program in its sandbox](declared-inputs.md)
 - [The traced examples against 0f8e7ff](traced-examples-against-0f8e7ff.md)
+- [The variables and the software of a checker](checker-environment.md)
+- [The number and the cost of a checker's runs](checker-runs.md)
+- [Declarations for torn files, and the budgets of a checker](declarations.md)
+- [A trace stores the calls of a program, not the requests of a build](stored-calls.md)
+- [The reruns of `trace`, and the bound of a wait](trace-speed.md)
 
 ## Reports
 
@@ -93,6 +101,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [The sandbox](sandbox.md)
 - [Warm targets and sandboxes](warm-targets.md)
 - [Memory on idle workers](memory-reserve.md)
+- [Plans and steps](plans.md)
 
 ## The cluster
 
@@ -108,6 +117,9 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Short-lived credentials and rotation of the authority](credential-rotation.md)
 - [Priorities, batch-system workers and large ledgers](cluster-operations.md)
 - [Open bugs and weak points of the cluster, examined again](cluster-open-bugs.md)
+- [Defective workers](defective-workers.md)
+- [Reads of a large ledger](large-ledger.md)
+- [Stragglers and short units](stragglers.md)
 
 ## Speed
 
@@ -128,6 +140,8 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [Halving the cost of recording](recording-cost.md)
 - [Recording speed and memory](recording-speed.md)
 - [Dividing a recording, and halving its cost](recording-stages.md)
+- [Data by reference](data-by-reference.md)
+- [Local gains of a night of scripts](night-gains.md)
 
 ## Testing
 
@@ -141,6 +155,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [An independent test of the cluster's promises](independent-cluster-test.md)
 - [The time of `make test`](test-time.md)
 - [The size of the source](source-size.md)
+- [The time of `.ci/run`](ci-time.md)
 
 ## Source layout
 
