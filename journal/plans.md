@@ -58,7 +58,7 @@ requires every order of the counted execution, and an equal order among the call
 | without the files that a server writes at its start | 12 |
 | and with the calls sorted by rank | 56 |
 
-The root passes the generating edges to the plan, typically 1 to 2 per event. Recording the counted execution again instead would cost about half of the gain.
+The root passes the generating edges to the plan, typically one for two events. Recording the counted execution again instead would cost about half of the gain, by an estimate.
 Races with a pause are always explored: their request numbers differ on production servers, and they were 2 of 105.
 
 ## What failed

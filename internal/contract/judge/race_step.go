@@ -72,6 +72,9 @@ func (v *Evaluator) RunRaces(ctx context.Context, facts RaceFacts, races []recor
 		}
 		recorded.Trace.Execution.Index = 1 // An oracle then accepts that it lacks some marks.
 		outcome.Storage = judge.judgeStorage(recorded.Trace)
+		if outcome.Storage.HasLimit { // RacePlan reads no later outcome, and each could take as long.
+			break
+		}
 		if facts.SkipsProgram || !v.oracle.hasProgramFailure(recorded.Trace) {
 			continue
 		}
