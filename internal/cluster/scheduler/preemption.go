@@ -41,6 +41,7 @@ func (s *Scheduler) preemptUnits() {
 		}
 	}
 	s.preemptForShortJobs()
+	s.preemptForVotes()
 }
 
 // getTurnDuration divides rotationPeriod among the developers who wait without a slot, as a time-sharing kernel does.

@@ -131,10 +131,13 @@ func (s *Scheduler) listStragglers() (stragglers []straggler, duplicateCount, sp
 	return stragglers, duplicateCount, speculationCount
 }
 
+// isLarge reports whether one worker is a small part of the cluster.
+func (s *Scheduler) isLarge() bool { return len(s.workers) >= speculationInterval }
+
 // duplicateStragglers runs after dispatchUnits, so an idle worker can run no ready unit. Half of the idle workers stay free for
-// new jobs. Without one, a straggler becomes ready only in a cluster of which one slot is a small part.
+// new jobs. Without one, a straggler becomes ready only in a large cluster.
 func (s *Scheduler) duplicateStragglers() {
-	isLarge := len(s.workers) >= speculationInterval
+	isLarge := s.isLarge()
 	if s.idleWorkers.Len() == 0 && !isLarge {
 		return
 	}

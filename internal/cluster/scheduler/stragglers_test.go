@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lakemoor.example/crashcut/internal/cluster/api"
+	"lakemoor.example/crashcut/internal/job"
 	"lakemoor.example/crashcut/internal/result/report"
 )
 
@@ -61,6 +62,11 @@ func TestUnitsThatAreOnlyLongAreRarelyDuplicated(t *testing.T) {
 func TestJobsKeepEndingUnderABacklog(t *testing.T) {
 	f := newFleet(t, 1)
 	f.submitJobs(900)
+	f.members[0].modifyResult = func(result *job.Result) {
+		if len(result.Children) > 0 { // The recorded cost moves the job behind those that have not begun.
+			result.Summary.Recording = &report.Recording{Trace: f.spec.Trace, Cost: -1}
+		}
+	}
 	countCompletions := func() (count int) {
 		f.runFor(starvationTimeout)
 		for _, record := range f.Ledger.Jobs {
@@ -70,8 +76,9 @@ func TestJobsKeepEndingUnderABacklog(t *testing.T) {
 		}
 		return count
 	}
+	const expectedCount = int(starvationTimeout / fleetStep / fleetUnitCount * 9 / 10)
 	early := countCompletions()
-	if late := countCompletions() - early; late < early*9/10 {
-		t.Errorf("%d jobs ended in the first minute, and %d in the second", early, late)
+	if late := countCompletions() - early; late < expectedCount {
+		t.Errorf("%d jobs ended in the second minute, expected at least %d", late, expectedCount)
 	}
 }

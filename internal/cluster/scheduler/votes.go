@@ -140,7 +140,8 @@ func (s *Scheduler) countMissingCopies(u *unit) int {
 			isSufficient = isSufficient || !l.worker.canBeWithheld || !s.needsConfirmation(u, l.worker)
 		}
 	}
-	if liveCount == 1 && !isSufficient &&
+	// In a small cluster, two copies of a long unit would take most slots from the units that wait.
+	if liveCount == 1 && !isSufficient && (s.isLarge() || s.readyUnitCount < s.idleWorkers.Len()) &&
 		slices.ContainsFunc(s.workers, func(w *worker) bool { return u.findLease(w) == nil && s.canVote(u, w) }) {
 		return 1
 	}

@@ -121,6 +121,26 @@ func TestBuildWithoutAResultGetsOneSlotPerUnit(t *testing.T) {
 	}
 }
 
+func TestLongUnitsDoNotBlockTheVotesOfShortJobs(t *testing.T) {
+	for _, workerCount := range []int{2, 3} {
+		f := newFleet(t, workerCount)
+		f.submitJobs(1)
+		f.finishJobs()
+		firstShortBudget := f.spec.Options.StateBudget + int64(workerCount) + 1
+		f.getDuration = func(grant api.Grant) time.Duration {
+			if grant.Spec.Options.StateBudget < firstShortBudget {
+				return time.Hour
+			}
+			return fleetStep
+		}
+		f.submitJobs(workerCount)
+		f.submitJobs(4)
+		if f.runFor(2 * longUnitAge); len(f.Scheduler.jobs) != workerCount {
+			t.Errorf("%d workers: %d jobs are active, expected only the long ones", workerCount, len(f.Scheduler.jobs))
+		}
+	}
+}
+
 func TestTrustEndsTheSecondEvaluationAndSurvivesAnElection(t *testing.T) {
 	f := newFleet(t, 4)
 	f.earnTrust()
