@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -62,7 +63,8 @@ func main() {
 		exitOnError(logs.AddWorkerLog(logPath))
 	}
 	for _, execution := range logs.Executions {
-		if execution.Kind != "" {
+		jobID, _, _ := strings.Cut(execution.Unit, "/")
+		if execution.Kind != "" && m.jobNames[jobID] != "" { // An audit belongs to no job.
 			m.executions = append(m.executions, execution)
 		}
 	}
