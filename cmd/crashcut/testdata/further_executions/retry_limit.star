@@ -9,7 +9,7 @@ def run(io, rank):
         if io.exists("/ready"):
             break
     if not HAS_BUG and not io.exists("/ready"):
-        fail("timeout")
+        raise_timeout("timeout")
     io.create("/commit")
 
 def check(io):
