@@ -49,6 +49,9 @@ The first four together, with the declared timeouts, in `bench/counting -reuse` 
 
 ## What failed
 
+- The first key of a pair of calls had only their lines, alignments and the servers' lines. An independent test wrote a build that refuses long names in production, and a
+  `restart` that renames one after a few crashes: 387dcfa2 found it, and the shortcut did not. The key now has the paths without their numbers, and the highest bit of the offset
+  and the length. The gain of 7.3% precedes that. A bug that depends only on a number in a path, or on an exact size, can still be skipped.
 - The unit of 26 s was an `execution/join`, and looked like the cost of explaining. It was the comparison of files for `may be damaged by restart`: 64 damaged files took
   seven checks each, and every check described all of its mismatches.
 - Two guesses about the elimination order gained nothing: that most eliminations add no edge at all, and that the scan for the least score was the cost. The samples by

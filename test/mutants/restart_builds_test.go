@@ -41,6 +41,27 @@ def restart(io):
         io.list_dir("/")
 `
 
+// longNameScript renames a long name in restart only after a few of its crashes, at the line that renames the short ones.
+const longNameScript = `
+def setup(io):
+    io.mkdir("/out")
+def run(io, rank):
+    for name in ["a", "b", "c", "d" * 50, "e", "f", "g"]:
+        file = io.create("/out/%s.tmp" % name)
+        io.write(file, 0, "data")
+        io.fsync(file)
+        io.rename("/out/%s.tmp" % name, "/out/" + name)
+        io.fsync_dir("/out")
+def restart(io):
+    for name in io.list_dir("/out"):
+        if name.endswith(".tmp"):
+            io.rename("/out/" + name, "/out/" + name + ".saved")
+def check(io):
+    for name in io.list_dir("/out"):
+        if "." not in name:
+            io.expect("/out/" + name, 0, "data")
+`
+
 // ordinaryRefusalScript makes each kind of call that the model must predict, valid and invalid.
 const ordinaryRefusalScript = `
 def setup(io):
@@ -95,6 +116,10 @@ func TestRestartIsJudgedOnTheBuild(t *testing.T) {
 		{
 			name: "production-server-refuses-an-unlink", script: transientJournalScript, title: "^restart failed in restart$",
 			edits: refuseInProduction(`in.Name == "journal" && in.Operation == opRemoveEntry`, "EPERM"),
+		},
+		{
+			name: "production-server-refuses-a-long-name", script: longNameScript, title: "^restart failed",
+			edits: refuseInProduction(`len(in.NewName) == 60`, "ENAMETOOLONG"),
 		},
 		{
 			name: "attempted-fsync-has-an-ordinary-error", script: transientJournalScript, title: "^second crash.*",

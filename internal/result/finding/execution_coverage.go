@@ -14,7 +14,7 @@ func ListExecutionCoverage(recorded *trace.Trace) []report.CoverageEntry {
 	entry := report.CoverageEntry{Kind: report.Executions, Text: "recorded schedules and placements", Count: 1}
 	entries := append(ListScheduleCoverage(recorded.Execution), entry)
 	if sources := sourcetext.ParseWorkload(recorded.Workload).ListTimeoutSources(); len(sources) > 0 {
-		const text = "the script declares timeouts, whose errors are no findings"
+		const text = "the script declares timeouts, which are no findings in run"
 		entries = append(entries, report.CoverageEntry{Kind: declaredTimeouts, Text: text, Items: sources})
 	}
 	return entries
