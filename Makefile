@@ -41,7 +41,7 @@ test-others:
 	$(TEST) $(addprefix ./,$(filter-out $(OMITTED_PACKAGES),$(OTHER_PACKAGES)))
 
 test-cases:
-	$(TEST) ./test/cases -cases -parallel 24 $(CASE_FLAGS)
+	$(TEST) ./test/cases -cases -parallel 18 $(CASE_FLAGS)
 
 # Each build runs the quick suite, in about 100 core-minutes if it passes.
 test-missed-bugs:

@@ -15,7 +15,7 @@ stage-%:
 
 # A schedule is a niceness and a range of 32 cores. All stages share the machine, so that none leaves cores idle, but a stage
 # with clusters or limits on latency has the highest priority on cores of its own. See journal/ci-time.md.
-SCHEDULE = 8 0 31
+SCHEDULE = 4 0 31
 stage-compile stage-demo stage-install-debian stage-install-science: private SCHEDULE = 0 0 31
 stage-test-faults: private SCHEDULE = 0 0 11
 stage-test-staged: private SCHEDULE = 0 12 16
@@ -24,8 +24,9 @@ stage-test-delays stage-test-exclusive-cases: private SCHEDULE = 0 23 27
 stage-test: private SCHEDULE = 0 28 31
 # The tracer's reruns have timeouts, and the ranks of MPI programs spin while another one waits for a core. Three tests of schedules are long and serial.
 stage-test-tracer stage-test-examples stage-test-schedules: private SCHEDULE = 3 0 31
-stage-test-parallel-cases: private SCHEDULE = 6 0 31
-stage-test-engines stage-lint stage-build-race: private SCHEDULE = 10 0 31
+# The race detector slows requests that have a timeout of 1 s.
+stage-race: private SCHEDULE = 0 12 27
+stage-test-engines stage-lint stage-build-race: private SCHEDULE = 12 0 31
 
 # Concurrent go commands would each compile the same packages. demo compiles them as the cases do, and compile as all other tests.
 stage-test stage-test-faults stage-test-staged stage-test-delays stage-test-schedules stage-test-engines stage-test-others stage-test-tracer stage-lint: stage-compile
@@ -36,7 +37,8 @@ stage-race: stage-build-race
 # These wait for cores, so only if the other stage is selected.
 stage-test-exclusive-cases: $(filter stage-test-delays,$(SELECTED_STAGES))
 stage-test-rolling-upgrade: $(filter stage-test-upgrade-faults,$(SELECTED_STAGES))
-stage-race: $(filter stage-test-tracer,$(SELECTED_STAGES))
+# Beside both of these, a thread of a case got a third of a core, and cases ran into their timeouts.
+stage-race stage-test-others: $(filter stage-test-parallel-cases,$(SELECTED_STAGES))
 
 # With a thread per core in each of many processes, idle threads and garbage collectors spin. -cpu applies only to the test's own process.
 test-schedules test-engines test-others test-tracer test-parallel-cases race: export GOMAXPROCS = 4
@@ -44,7 +46,7 @@ test-engines: TEST_FLAGS = -p 4 -cpu 8 -parallel 12
 test-others: TEST_FLAGS = -p 4 -parallel 8
 test-others: OMITTED_PACKAGES = internal/input/tracer
 test-tracer: TEST_FLAGS = -parallel 8
-race: TEST_FLAGS = -p 6
+race: TEST_FLAGS = -p 5
 lint: export GOMAXPROCS = 8
 
 compile:

@@ -2,6 +2,7 @@
 # Bug: A checker that bounds its recovery with `timeout -s KILL` gives no verdict
 # A checker that ends its own hanging recovery with SIGKILL must fail the state.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
+# exclusive
 input_directory=$(cd "$(dirname "$0")" && pwd)
 finish_test() { echo "$2"; exit "$1"; }
 command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"

@@ -1,5 +1,6 @@
 #!/bin/bash
 # A program that reports success after timeout(1) or alarm(2) has ended its save must fail.
+# exclusive
 # requires: python3
 finish_test() { echo "$2"; exit "$1"; }
 work_directory=$(mktemp -d -p /var/tmp) && cd "$work_directory" || finish_test 2 "SETUP: mktemp failed"
