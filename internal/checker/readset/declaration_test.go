@@ -110,6 +110,20 @@ func TestWrongDeclarationIsDetected(t *testing.T) {
 	}
 }
 
+func TestEachGenerationOfAChecksummedFileIsJudged(t *testing.T) {
+	setup := []trace.Event{{Op: trace.Create, Path: "/f"}, {Op: trace.Write, Path: "/f", Data: repeatSectors('a', 3)}}
+	var events []trace.Event
+	for generation := range byte(11) {
+		for sector := range int64(3) {
+			events = append(events, trace.Event{Op: trace.Write, Path: "/f", Offset: sector * trace.PageSize, Data: repeatSectors('b'+generation, 1)})
+		}
+	}
+	const program = "#!/bin/sh\n[ \"$(tr -s a-z <\"$1/server0/f\")\" != f ]\n"
+	if !runDeclaredSearch(t, buildGraph(t, trace.DefaultModel, program, setup, events), Declaration{Checksummed, "f"}).hasFailure() {
+		t.Error("the rejected generation is not found")
+	}
+}
+
 // buildHistoryGraph appends records, and counts them in the first sector. Its checker reads all, and verifies $count records.
 func buildHistoryGraph(t *testing.T, countCommand string, syncsBeforeCount bool) *persistence.Graph {
 	const sectorCount = 12

@@ -54,24 +54,35 @@ type declaredFile struct {
 }
 
 // listVersionPairs yields the initial pair, and the kill after each sequence of writes. The pair is valid until the next one.
-func listVersionPairs(g *persistence.Graph) iter.Seq[persistence.Set] {
+// With endsAtRewrite, a sequence also ends before a write that returns to its first offset in a file, as a new generation does.
+func listVersionPairs(g *persistence.Graph, endsAtRewrite bool) iter.Seq[persistence.Set] {
 	return func(yield func(persistence.Set) bool) {
 		pair, hasNewWrites, isStarted := g.NewSet(), true, make([]bool, len(g.Trace.Calls))
+		firstOffsets := map[string]int64{}
 		for index := range int32(len(g.Trace.Events)) {
 			event := &g.Trace.Events[index]
 			isWrite := event.Op == trace.Write
 			endsWrites := event.Op == trace.Mark || event.Op.IsDiskCall() && !isWrite
+			filePath, offset := event.Path, event.Offset
 			if event.Call != trace.None {
-				name := g.Trace.Calls[event.Call].Name
-				isWrite = name == "write"
-				endsWrites = !isStarted[event.Call] && !isWrite && name != "read"
+				call := &g.Trace.Calls[event.Call]
+				filePath, offset = call.Path, call.Offset
+				isWrite = !isStarted[event.Call] && call.Name == "write"
+				endsWrites = !isStarted[event.Call] && !isWrite && call.Name != "read"
+				hasNewWrites = hasNewWrites || call.Name == "write" && !isWrite
 				isStarted[event.Call] = true
 			}
+			firstOffset, isWritten := firstOffsets[filePath]
+			endsWrites = endsWrites || endsAtRewrite && isWrite && isWritten && offset <= firstOffset
 			if hasNewWrites && (endsWrites || index == 0) {
 				if g.CloseDownward(pair); !yield(pair) {
 					return
 				}
 				hasNewWrites = false
+				clear(firstOffsets)
+			}
+			if _, isWritten := firstOffsets[filePath]; isWrite && !isWritten {
+				firstOffsets[filePath] = offset
 			}
 			hasNewWrites = hasNewWrites || isWrite || event.Op == trace.Truncate
 			pair.Add(g.GetEventNode(index))
@@ -111,7 +122,7 @@ func (f *declaredFile) listVersions() (versions []version) {
 	findCase := func(cases []fileview.Case) int {
 		return slices.IndexFunc(cases, func(c fileview.Case) bool { return !c.IsError && evaluator.EvaluateFormula(f.Roots[c.Root]) })
 	}
-	for pair := range listVersionPairs(f.Table.GetGraph()) {
+	for pair := range listVersionPairs(f.Table.GetGraph(), f.key.Kind == Checksummed) {
 		evaluator.SetPair(pair.Contains)
 		var current version
 		if index := findCase(f.Sizes); index >= 0 {
