@@ -45,6 +45,7 @@ spinning on it was 20% of a profile beside other tracers. Seccomp's user notific
 - Pausing the baseline until the others block. It would make a lucky program fail on the user's files.
 - A hold without a result delays its task, so a later call can pass the *next* one unseen. The brief rerun therefore skips each step that a later one has preceded.
 - Sampling the other tasks after 0.1 ms instead of 4 ms exposed an old mistake: a `fork` that slept on a kernel lock counted as the wait of a `vfork`. That ended 3 of 20 probes early, and none of 21 after the correction.
+- It also ended a hold at the expiry of an `alarm` as computed from the call's entry, before the kernel's signal, which missed a bug in 1 of 6 traces. A timer now counts from the return, plus 50 ms.
 - Ending a hold when all ranks are in MPI waits. A large message in transit looks the same.
 
 ## The bound of a wait
@@ -53,4 +54,7 @@ code listed the timed calls, so `restart_syscall`, `SO_RCVTIMEO` and a terminal'
 
 Longer waits are a stated limit. Take a program that polls a flag until a counter or a clock, read through the vDSO, reaches T, and one that polls forever. Until T both make the
 same system calls, and in the baseline the flag comes first. So no tracer that holds a call for less than T can tell them apart, for any T, short of analysing their code. The verdict states the hold time,
-and the coverage counts the holds beside a sleep or a timeout. A bug that needs two delays is outside "one call at a time" by definition.
+and the coverage counts the holds beside a sleep or a timeout.
+
+A second reader has confirmed that argument for polls. It covers two other limits only as definitions of the bound: the tracer does see a timeout above `--rerun-timeout` that is an argument
+of a call, and omits it for its cost; and it holds one call at a time.

@@ -20,13 +20,25 @@ type timer struct {
 	period time.Duration
 }
 
+// signalDelay is how long a timer stays pending after its expiry, because the kernel's signal can come later.
+const signalDelay = 5 * tickDuration
+
+// armTimer sets a timer at the entry of c, and again at its return. The kernel starts it in between, and no hold may end
+// before it has expired there.
+func (c *call) armTimer(key timerKey, delay, period time.Duration) {
+	p := c.task.process
+	p.hasTimer = true
+	p.setTimer(key, delay, period)
+	c.handleResult = func(int64) { p.setTimer(key, delay, period) }
+}
+
 // setTimer disarms the timer if delay is 0.
 func (p *process) setTimer(key timerKey, delay, period time.Duration) {
 	if p.timers == nil {
 		p.timers = map[timerKey]timer{}
 	}
 	if delete(p.timers, key); delay != 0 {
-		p.timers[key] = timer{time.Now().Add(delay), period}
+		p.timers[key] = timer{time.Now().Add(delay + signalDelay), period}
 	}
 }
 
@@ -49,14 +61,13 @@ func (p *process) listTimerDelays() (delays []time.Duration) {
 const timerValueOffset = 16
 
 func decodeAlarm(c *call) {
-	c.task.process.hasTimer = true
-	c.task.process.setTimer(timerKey{}, time.Duration(uint32(c.getArgument(0)))*time.Second, 0)
+	c.armTimer(timerKey{}, time.Duration(uint32(c.getArgument(0)))*time.Second, 0)
 }
 
 func decodeSetitimer(c *call) {
 	c.task.process.hasTimer = true
 	if address := c.getArgument(1); int32(c.getArgument(0)) == unix.ITIMER_REAL {
-		c.task.process.setTimer(timerKey{}, c.task.readDuration(address+timerValueOffset, time.Microsecond), c.task.readDuration(address, time.Microsecond))
+		c.armTimer(timerKey{}, c.task.readDuration(address+timerValueOffset, time.Microsecond), c.task.readDuration(address, time.Microsecond))
 	}
 }
 
@@ -73,6 +84,5 @@ func decodeSettime(c *call) {
 			delay = realDelay
 		}
 	}
-	c.task.process.hasTimer = true
-	c.task.process.setTimer(timerKey{c.name, int32(c.getArgument(0))}, delay, c.task.readDuration(address, time.Nanosecond))
+	c.armTimer(timerKey{c.name, int32(c.getArgument(0))}, delay, c.task.readDuration(address, time.Nanosecond))
 }
