@@ -74,6 +74,14 @@ func TestDependentRanksGetTheReportOfIndependentOnes(t *testing.T) {
 		if (len(expected.Findings) == 0) != (test.expectedTitle == "") || !strings.Contains(fmt.Sprint(expected.Findings), test.expectedTitle) {
 			t.Errorf("%+v: got the findings %v", test, expected.Findings)
 		}
+		if test.expectedTitle == "second crash" {
+			// Such a finding counts one witness per execution. The audit of the first execution restarts the group of rank 0, which
+			// includes the faulty rank only if the ranks are dependent. The repetition of that execution always has a witness.
+			if expected.States.Failed != "1" {
+				t.Errorf("%+v: %s states fail with independent ranks, expected 1", test, expected.States.Failed)
+			}
+			expected.States.Failed = "2"
+		}
 		// The first dependence shows in first crashes, and the second only after two.
 		for _, statements := range [][2]string{{"pass", dependence}, {dependence, "pass"}} {
 			actual := checkRankSource(t, test.runSync, statements[0], test.restartSync, statements[1])
