@@ -29,6 +29,7 @@ All figures are single runs on a loaded machine.
 
 What failed:
 - The size of a file that has all its appends was an ordinary dependency, so the search tried each earlier size: 816 runs for the CSV log instead of 30.
+- Valid generations that consecutive writes replaced in place were no versions, so a checker that rejected one of eleven passed. A write that returns to its first offset now ends a version.
 - The crash before a write and the loss of that write are two regions with one torn class, but with different contents, so shared results do not save the second run.
   A region now reuses the class: 37 classes instead of 48 for the large netCDF file.
 
