@@ -29,6 +29,8 @@ Only the count of each `rename` has gone, which saves two syncs per `rename`. Th
 - A copy that has the `/format` and the revision of the stopped server, and one data file of an earlier pass, equals a stopped server whose client has written those bytes. stripefs stores no checksums.
 - A copy that is written over the server's own `/format`, with the same counts, equals that server after a kill.
 
+A second reader accepts the latter, but not the former: a server could store a checksum of each file when it stops. So that one stays a known issue.
+
 ## The firewall
 | option | cost |
 |---|---|
