@@ -45,7 +45,7 @@ profile for each server, before and after. A profile stops the process, and prin
 | one process for each test of `test/schedules` | kept: the package takes 580 core-seconds, and its longest tests are serial, with 115 to 200 each |
 
 ## The schedule
-All stages run at once, after one compilation for each set of flags, because concurrent `go` commands repeat each other's work.
+The stages run concurrently, after one compilation for each set of flags, because concurrent `go` commands repeat each other's work.
 
 - The stages with clusters have disjoint sets of cores and the highest priority. The other stages use what they leave idle.
 - The six clusters of `test/fault` failed on 4 cores that they shared with two other stages: a job did not finish within 5 minutes. They have 12.
@@ -53,6 +53,23 @@ All stages run at once, after one compilation for each set of flags, because con
   have a higher priority than the engines.
 - `GOMAXPROCS` is 4 in the stages that start many processes. This was not measured by itself.
 - Not done: leaving out of the long run the packages that `-short` does not change. They take about 170 core-seconds.
+
+### The first full run
+It took 1,293 s and 25,900 core-seconds, so the aim is missed: even without an idle core, that work needs 13.5 minutes. Five tests ran for
+10 to 21 minutes, at least two of them because of regressions of the product. The build cache was not empty, and the host took up to 25% of the cores.
+
+| stage | wall | core-seconds | | stage | wall | core-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| parallel cases | 1,031 | 7,310 | | `test-staged` | 600 | 1,010 |
+| `test-engines` | 1,176 | 5,090 | | `test-upgrade` | 686 | 1,080 |
+| `test-others` | 1,273 | 4,090 | | `test-schedules` | 589 | 600 |
+| `test-faults` | 1,084 | 1,860 | | `lint` | 508 | 480 |
+| `race` | 809 | 1,860 | | the other stages | | 1,310 |
+| `test` | 805 | 1,250 | | | | |
+
+The machine was busy for 17 minutes, with a load average of 200. By the weights of the 100 runnable threads, one of a case got a third of a core,
+and two tests missed limits of 1 s and 9 s. More threads than cores gain nothing, so `race` and `test-others` now follow the cases, of which 18 run
+at once instead of 24. The longest chain is `test-faults`: it checks its night undisturbed, and then injects 27 faults in sequence, in 557 s on 4 cores by itself.
 
 ## Datadriven cases
 81 of the 605 cases only ran `crashcut check` and compared a verdict or an exit status. Each was run with a wrapper that logged the arguments,
