@@ -46,9 +46,17 @@ type Suspect struct {
 // GroupLeaves returns a suspect for each assertion, and the distinct limits, that some crash may reach in leaves.
 func GroupLeaves(table *guard.Table, leaves []explore.Leaf) (suspects []Suspect, limits []task.LimitError) {
 	solver := table.NewSolver()
-	isReachable := func(leaf explore.Leaf) bool {
+	return groupLeaves(leaves, func(leaf explore.Leaf) bool {
 		return solver.Solve(leaf.Guard, solverStepBudget, nil) != guard.Unsatisfiable
-	}
+	})
+}
+
+// GroupUnrefutedLeaves is GroupLeaves for leaves that a search with a budget of its own has failed to refute.
+func GroupUnrefutedLeaves(leaves []explore.Leaf) (suspects []Suspect, limits []task.LimitError) {
+	return groupLeaves(leaves, func(explore.Leaf) bool { return true })
+}
+
+func groupLeaves(leaves []explore.Leaf, isReachable func(explore.Leaf) bool) (suspects []Suspect, limits []task.LimitError) {
 	for _, leaf := range leaves {
 		if leaf.Failure == nil {
 			if !slices.Contains(limits, *leaf.Limit) && isReachable(leaf) {

@@ -128,7 +128,7 @@ func (e *evaluation) needsGuarantees(table *guard.Table, leaves []explore.Leaf) 
 	if e.item.UsesGuarantees {
 		return false
 	}
-	suspects, limits := confirm.GroupLeaves(table, leaves)
+	suspects, limits := e.groupLeaves(table, leaves)
 	for _, suspect := range suspects {
 		added := e.item
 		added.IsKnownClass, added.Latent = true, new(added.qualifyAssertion(suspect.Assertion))

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,8 +24,9 @@ import (
 // otherKillLimit is the number of further kills that searchOtherKills tries for one assertion.
 const otherKillLimit = 8
 
-// searchJobKills judges the kills after which ranks restart, or all ranks if that is nil.
-func (s *search) searchJobKills(ranks []int) {
+// searchJobKills judges the kills after which ranks restart, or all ranks if that is nil. hasPairLimit means that their pairs of
+// crashes have exceeded a limit.
+func (s *search) searchJobKills(ranks []int, hasPairLimit bool) {
 	index := slices.IndexFunc(s.program.Scenarios, func(scenario task.Scenario) bool { return scenario.FollowsJobKill })
 	if index < 0 || s.BuildClientPhases == nil || s.err != nil || s.hasUnexploredCrash {
 		return
@@ -33,9 +35,17 @@ func (s *search) searchJobKills(ranks []int) {
 	if len(others) > 0 && s.features == nil { // SearchSecondCrashes returns no rules.
 		return
 	}
-	evaluation, err := s.evaluateJobKills(ranks)
+	if len(others) > 0 && hasPairLimit { // The kills could only show that the finding needs no rule, and they cost as much as the pairs.
+		s.requireWriteBack(others[0])
+		return
+	}
+	runBudget := s.runBudget
+	if hasPairLimit { // The execution cannot pass any more, so only easy failures are worth their cost.
+		runBudget = max(1, cmp.Or(runBudget, explore.DefaultRunBudget)/unexploredBudgetDivisor)
+	}
+	evaluation, err := s.evaluateJobKills(ranks, runBudget)
 	if err == nil && evaluation.HasDependentRanks {
-		evaluation, err = s.evaluateJobKills(nil)
+		evaluation, err = s.evaluateJobKills(nil, runBudget)
 	}
 	if s.err = err; err != nil {
 		return
@@ -46,7 +56,7 @@ func (s *search) searchJobKills(ranks []int) {
 	if len(others) == 0 {
 		limits = s.confirmJobKills(evaluation, scenario)
 	} else if len(evaluation.Leaves) > 0 { // The cause of that finding usually explains these failures too.
-		s.consequences = append(s.consequences, report.Finding{ID: others[0].ID, CauseID: others[0].CauseID, Assumptions: []string{assumption.WriteBackRule}})
+		s.requireWriteBack(others[0])
 	}
 	if s.graph.Trace.Execution.HasContractVerdict() { // The job accounts for the limits on the graphs of its classes.
 		return
@@ -54,6 +64,11 @@ func (s *search) searchJobKills(ranks []int) {
 	for _, limit := range limits {
 		s.addLimit(task.LimitError{Reason: "after a kill of the job and a power loss, " + limit.Reason, Source: limit.Source}, s.passing)
 	}
+}
+
+// requireWriteBack adds the rule that excludes all kills of the job alone to those that accept found.
+func (s *search) requireWriteBack(found report.Finding) {
+	s.consequences = append(s.consequences, report.Finding{ID: found.ID, CauseID: found.CauseID, Assumptions: []string{assumption.WriteBackRule}})
 }
 
 // listOtherFindings returns the known findings of the application that need no kill of the job alone.
@@ -104,7 +119,7 @@ func searchOtherKills(evaluation *secondcrash.Evaluation, source string, reprodu
 	return false
 }
 
-func (s *search) evaluateJobKills(ranks []int) (*secondcrash.Evaluation, error) {
+func (s *search) evaluateJobKills(ranks []int, runBudget int64) (*secondcrash.Evaluation, error) {
 	var edges []graph.Edge
 	if ranks == nil { // The ranks of a group do not observe each other.
 		edges = graph.ListObservedEdges(trace.Indexed{Trace: s.graph.Trace, Order: s.graph.Order})
@@ -113,7 +128,7 @@ func (s *search) evaluateJobKills(ranks []int) (*secondcrash.Evaluation, error) 
 		phases, _ := s.BuildClientPhases(trace.Indexed{Trace: g.Trace, Order: g.Order}, g.OpenFileSystem())
 		return phases
 	}
-	options := explore.Options{RunBudget: s.runBudget, Ranks: ranks}
+	options := explore.Options{RunBudget: runBudget, Ranks: ranks}
 	return secondcrash.EvaluateJobKills(s.graph.Trace, edges, buildPhases, guard.Exported{}, nil, options)
 }
 

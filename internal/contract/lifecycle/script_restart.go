@@ -212,9 +212,9 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	if s.result.HasDependentRanks = evaluation.HasDependentRanks; evaluation.HasDependentRanks {
 		return
 	}
-	defer s.searchJobKills(ranks)
 	s.summary.AddCoverage(explore.ConvertCoverage(evaluation.Coverage)...)
 	candidates, limits := evaluation.ListCandidates()
+	defer s.searchJobKills(ranks, len(limits) > 0)
 	for _, limit := range limits {
 		if s.hasUnexploredCrash {
 			limit = task.LimitError{Reason: "the first crashes are not all explored", Source: scenario.Name}
