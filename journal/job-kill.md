@@ -31,6 +31,8 @@ The scenario repeats the calls before the kill on empty disks, with the recorded
   Such failures now only add the rule `restart begins after write-back` to the other finding.
 - With the return of a call as the node of its changes, a cut inside a call could keep a change that `restart` had not seen. Those cuts were dropped only afterwards,
   and a correct scan of a log ran out of budget in them.
+- Two broken scripts whose pairs exceed their budget no longer ended in four minutes. Their kills took the whole budget again in each group of ranks, and the selection searched
+  twice more for each undecided leaf. Such kills now get 1/64 of the budget, or none beside a finding, and the selection takes their leaves as they are.
 - Without a proposed edit, the search for a tested fix took 66 core-seconds for a job of 4.
 - The differential test found outcomes that the first model lacked. That took the first crash's files as recovery leaves them, cut at their size. Without a recovery, an
   extension exposes what a lost truncate has not cleared, and a sector of `restart` can be cut at a length from before the kill. With both, 600 scripts with 1,868 outcomes that need a kill agree.
