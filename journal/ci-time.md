@@ -69,7 +69,8 @@ It took 1,293 s and 25,900 core-seconds, so the aim is missed: even without an i
 
 The machine was busy for 17 minutes, with a load average of 200. By the weights of the 100 runnable threads, one of a case got a third of a core,
 and two tests missed limits of 1 s and 9 s. More threads than cores gain nothing, so `race` and `test-others` now follow the cases, of which 18 run
-at once instead of 24. The longest chain is `test-faults`: it checks its night undisturbed, and then injects 27 faults in sequence, in 557 s on 4 cores by itself.
+at once instead of 24. Four cases that took 280 s or more on a core of their own, under timeouts of 570 to 600 s, have a stage with the highest priority.
+The longest chain is `test-faults`: it checks its night undisturbed, and then injects 27 faults in sequence, in 557 s on 4 cores by itself.
 
 ## Datadriven cases
 81 of the 605 cases only ran `crashcut check` and compared a verdict or an exit status. Each was run with a wrapper that logged the arguments,

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Rules without offsets must accept the finding of an unchanged concurrent program if its tasks happen to run in another order.
 # Exit status: 1 while the bug shows, 0 if crashcut is correct, 2 if the set-up or the control fails.
+# exclusive
 finish_test() { echo "$2"; exit "$1"; }
 command -v crashcut >/dev/null || finish_test 2 "SETUP: crashcut is not on PATH"
 work_directory=$(mktemp -d) && cd "$work_directory" || finish_test 2 "SETUP: mktemp failed"
