@@ -46,6 +46,25 @@ On every fourth job of 640217, the plan changed 2 of 75 reports: those with a fa
 | | 770101-020 | 11.3 s | 12.7 s | none. One class takes 2 to 3 s |
 | failing executions are explored beside the search | 770103-016 | 5.2 s | 4.3 s | not its own gain: the kill of the job alone came between the two runs, and ends this search earlier at its budget |
 
+### Against 387dcfa2
+
+These runs of `check` include all other changes up to the kill of the job alone. The two builds ran at the same time.
+
+| jobs | core-seconds | reports |
+| --- | --- | --- |
+| every sixth of 905331 | 200 to 183 | 46 of 50 have equal counts and finding IDs. Three newly fail after a kill of the job, and one has other counts |
+| the 21 broken ones of 270117 with a `restart` or a race | 231 to 176 | no verdict changes, and no finding is lost |
+
+| difference in the second row | jobs | cause |
+| --- | --- | --- |
+| one more execution, or another one | 7 | the repetition of the first execution |
+| another witness of a failing pair; in 007, with 7 crashed servers instead of 1 | 4 | the repetition; two were compared without the kill of the job |
+| a further finding, after a second crash | 1 | the plan; it appears without the kill of the job too. Its mechanism was not traced |
+| two executions fewer | 1 | a job without a `restart` no longer repeats its executions when its search ends at the budget |
+| the assumption `restart begins after write-back` | 5 | the kill of the job |
+
+`termination/each-rank-group-repeats-the-failing-pairs` takes 348 s on one slot; it had taken 259 core-seconds on another machine. Its confirmation rose from 12 to 21 s.
+
 ## Refinement
 
 A key of each server's disk calls omits the order between servers, so it could hide a production client that waits for too little. `trace.RefinesAny` also
@@ -65,6 +84,7 @@ Races with a pause are always explored: their request numbers differ on producti
 
 - **A wrong guess:** that the search could run ahead of its joins by only recording. A class of 770103-016 takes 21 ms to record and 45 ms to evaluate, and
   its rounds have 15 to 64 classes. Recording 300 in one unit would take longer than all rounds. The length of a unit mattered, not the width of a round.
+- The races first got the job's run budget. With `--run-budget 1`, their scenarios reached a limit, and a passing race was retained.
 - Larger rounds did not shorten the searches that end at their budget after about 200 classes.
 
 ## What is left
