@@ -86,6 +86,9 @@ Races with a pause are always explored: their request numbers differ on producti
   its rounds have 15 to 64 classes. Recording 300 in one unit would take longer than all rounds. The length of a unit mattered, not the width of a round.
 - The races first got the job's run budget. With `--run-budget 1`, their scenarios reached a limit, and a passing race was retained.
 - Larger rounds did not shorten the searches that end at their budget after about 200 classes.
+- The repetition of the first execution evaluates the pairs of every group of ranks. For `series.star` of `termination/pairs-of-rank-groups-have-no-total-budget`, each of 8 groups then
+  used its whole budget, where the derived execution of 387dcfa2 reached a limit early: 913 core-seconds instead of 116, on a loaded machine. A quarter of the budget per group,
+  in a further execution whose first crashes fail, leaves 152. With 3 ranks, 387dcfa2 also reports that bug as a finding of a second crash, and this build does not, with or without that change.
 
 ## What is left
 

@@ -26,6 +26,9 @@ const (
 	auditedCrashLimit = 2
 	// unexploredBudgetDivisor reduces the run budget of a job that cannot pass, and whose pairs would reach the same limit.
 	unexploredBudgetDivisor = 64
+	// failingGroupBudgetDivisor reduces it for each group of ranks of a further execution whose first crashes fail. Its pairs
+	// can only add a finding to a job that has one, and the groups together would otherwise take many times the job's budget for that.
+	failingGroupBudgetDivisor = 4
 	// damagedFilesCost is the Runner.explorationCost after which addDamagedFiles makes no further attempt.
 	damagedFilesCost = 2_000_000
 	// secondCrashPrefix precedes the task.LimitError.Reason of a limit that follows the first crash.
@@ -203,6 +206,8 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	options, passing := explore.Options{RunBudget: s.runBudget, Ranks: ranks}, s.table.Export([]guard.Guard{s.passing})
 	if s.hasUnexploredCrash {
 		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/unexploredBudgetDivisor)
+	} else if s.isFurtherExecution() && ranks != nil && s.passing != guard.True {
+		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/failingGroupBudgetDivisor)
 	}
 	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
 		return
