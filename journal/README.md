@@ -78,6 +78,7 @@ The benchmarks `leader`, `shapes` and `stages`, and the commands `duplicates` an
 - [The traced examples against 0f8e7ff](traced-examples-against-0f8e7ff.md)
 - [The variables and the software of a checker](checker-environment.md)
 - [The number and the cost of a checker's runs](checker-runs.md)
+- [A night of traced programs at full size](traced-night.md)
 - [Declarations for torn files, and the budgets of a checker](declarations.md)
 - [A trace stores the calls of a program, not the requests of a build](stored-calls.md)
 - [The reruns of `trace`, and the bound of a wait](trace-speed.md)
