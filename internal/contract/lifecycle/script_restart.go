@@ -206,7 +206,7 @@ func (s *search) searchRankGroup(scenario *task.Scenario, ranks []int) {
 	options, passing := explore.Options{RunBudget: s.runBudget, Ranks: ranks}, s.table.Export([]guard.Guard{s.passing})
 	if s.hasUnexploredCrash {
 		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/unexploredBudgetDivisor)
-	} else if s.isFurtherExecution() && ranks != nil && s.passing != guard.True {
+	} else if s.isFurtherExecution() && ranks != nil && s.layerLimit < task.LayerCount {
 		options.RunBudget = max(1, cmp.Or(s.runBudget, explore.DefaultRunBudget)/failingGroupBudgetDivisor)
 	}
 	if evaluation, s.err = secondcrash.EvaluateExecution(s.graph, s.program, passing, options); s.err != nil {
