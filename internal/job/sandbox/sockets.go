@@ -45,6 +45,11 @@ func denyUnixSockets(permitsStreamSockets bool) error {
 	if permitsStreamSockets {
 		streamAction = allow
 	}
+	// UCX's transports for shared memory need a datagram socket, and MPI_Init aborts without it, even in a reader that is one
+	// process. A variable of the user replaces this one.
+	if err := os.Setenv("UCX_TLS", "self"); err != nil {
+		return err
+	}
 	var filter []unix.SockFilter
 	for _, rule := range []struct {
 		number       uint32
