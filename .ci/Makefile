@@ -69,8 +69,8 @@ type-check:
 test-tracer:
 	PATH=$$PATH:$(SCIENCE)/bin $(TEST) ./internal/input/tracer
 
-# Each of these computes for minutes on one core, under a timeout. They use no ports.
-LONG_CASES = TestCases/(termination|programs)/(search-of-pair-causes|pairs-of-rank-groups|each-rank-group-repeats|setup-script-makes-race)
+# Each of these computes or compiles for minutes, under a timeout. They use no port outside their own network namespace.
+LONG_CASES = TestCases/(termination|programs|operations)/(search-of-pair-causes|pairs-of-rank-groups|each-rank-group-repeats|setup-script-makes-race|mixed-workers-pass)
 test-exclusive-cases: CASE_FLAGS = -only exclusive -skip "$(LONG_CASES)"
 test-parallel-cases: CASE_FLAGS = -only parallel -skip "$(LONG_CASES)"
 test-long-cases: CASE_FLAGS = -v -run "$(LONG_CASES)"

@@ -56,7 +56,7 @@ The stages run concurrently, after one compilation for each set of flags, becaus
 
 ### The first full run
 It took 1,293 s and 25,900 core-seconds, so the aim is missed: even without an idle core, that work needs 13.5 minutes. Five tests ran for
-10 to 21 minutes, at least two of them because of regressions of the product. The build cache was not empty, and the host took up to 25% of the cores.
+10 to 21 minutes, at least two of them because of regressions of the product. The build cache was empty, and the host took up to 25% of the cores.
 
 | stage | wall | core-seconds | | stage | wall | core-seconds |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -71,6 +71,10 @@ The machine was busy for 17 minutes, with a load average of 200. By the weights 
 and two tests missed limits of 1 s and 9 s. More threads than cores gain nothing, so `race` and `test-others` now follow the cases, of which 18 run
 at once instead of 24. Four cases that took 280 s or more on a core of their own, under timeouts of 570 to 600 s, have a stage with the highest priority.
 The longest chain is `test-faults`: it checks its night undisturbed, and then injects 27 faults in sequence, in 557 s on 4 cores by itself.
+
+### The second full run
+Two cases failed for lack of cores. `each-rank-group-repeats-the-failing-pairs` needs about 460 core-seconds, and its one slot got 73% of a core, so it missed 570 s of wall time. It now has four
+slots, and a limit of 570 core-seconds. `mixed-workers-pass-a-broken-build` compiles two programs within its 150 s, and has moved to the stage with the highest priority.
 
 ## Datadriven cases
 81 of the 605 cases only ran `crashcut check` and compared a verdict or an exit status. Each was run with a wrapper that logged the arguments,
