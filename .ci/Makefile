@@ -41,6 +41,8 @@ stage-test-exclusive-cases: $(filter stage-test-delays,$(SELECTED_STAGES))
 stage-test-rolling-upgrade: $(filter stage-test-upgrade-faults,$(SELECTED_STAGES))
 # Beside both of these, a thread of a case got a third of a core, and cases ran into their timeouts.
 stage-race stage-test-others: $(filter stage-test-parallel-cases,$(SELECTED_STAGES))
+# On a full machine, the same work takes up to 1.7 times the processor time, whatever its priority.
+stage-test-long-cases: $(filter stage-test-parallel-cases stage-test-engines,$(SELECTED_STAGES))
 
 # With a thread per core in each of many processes, idle threads and garbage collectors spin. -cpu applies only to the test's own process.
 test-schedules test-engines test-others test-tracer test-parallel-cases test-long-cases race: export GOMAXPROCS = 4

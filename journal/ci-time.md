@@ -74,7 +74,7 @@ The longest chain is `test-faults`: it checks its night undisturbed, and then in
 
 ### The second full run
 Two cases failed for lack of cores. `each-rank-group-repeats-the-failing-pairs` needs about 460 core-seconds, and its one slot got 73% of a core, so it missed 570 s of wall time. It now has four
-slots, and a limit of 570 core-seconds. `mixed-workers-pass-a-broken-build` compiles two programs within its 150 s, and has moved to the stage with the highest priority.
+slots, and a limit of 570 core-seconds. Beside all other stages it still took 585 of those, so its stage now waits for the cases and the engines. `mixed-workers-pass-a-broken-build` compiles two programs within its 150 s, and has moved to the stage with the highest priority.
 
 ## Datadriven cases
 81 of the 605 cases only ran `crashcut check` and compared a verdict or an exit status. Each was run with a wrapper that logged the arguments,

@@ -18,7 +18,8 @@ The limit is about 175 core-seconds, or 5.5 s on 32 cores: 5 ms for each of the 
 No job had the opposite verdict. 14 verdicts of `check` rest on a declaration. `check` took 42 core-seconds per job, or 54 without the errors, and the target is 20. The cluster finished too few jobs to compare its reports.
 
 The 41 errors say that the checker rejects the uncrashed files. That is the number of jobs whose checker imports netCDF4, and those kinds cost almost nothing, so they probably all failed early, perhaps in `MPI_Init`.
-The checkers' messages were not kept. The same commit and package versions judge such a job on another machine, so the cause is unknown.
+It was `MPI_Init`. That machine has Linux 6.18, where the sandbox denies datagram sockets for lack of version 9 of Landlock, and UCX needs one for shared memory. Linux 7.3 did not show it.
+The sandbox now sets `UCX_TLS=self` on such kernels. Six jobs of those kinds then had their expected verdicts there, at a mean of 7 core-seconds. The night was not run again.
 
 | kind | jobs | `trace` | correct | broken | worst |
 | --- | --- | --- | --- | --- | --- |
